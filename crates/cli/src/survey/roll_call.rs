@@ -10,9 +10,10 @@ use tablestack_client::Client;
 use tablestack_protocol::cluster::{self, GetMap, StoreState};
 use tablestack_protocol::holders::{GetProtection, Holder, ListHolders, Protection};
 use tablestack_protocol::volumes::Site;
-use tablestack_protocol::{Format, HolderId, PartitionId};
+use tablestack_protocol::{Format, HolderId, Name, PartitionId};
 
-const CALLED_AT_ONCE: usize = 64;
+/// More than a few racks have, so that their silence is waited for only once.
+const CALLED_AT_ONCE: usize = 256;
 
 /// The active holders whose copies the owners count, and that cannot vouch for them now.
 #[derive(Default)]
@@ -30,20 +31,21 @@ impl RollCall {
         let call = async |(holder, row): (HolderId, Holder)| {
             let site = site_of(holder, &row);
             match row.health {
-                cluster::Health::Up => (client.call_roll(&site, PATIENCE.min(client.timeout())).await, row),
-                _ => (None, row),
+                cluster::Health::Up => {
+                    (client.call_roll(&site, PATIENCE.min(client.timeout())).await, row.name)
+                }
+                _ => (None, row.name),
             }
         };
-        let mut roll = RollCall { progress: progress_of(&rows), ..RollCall::default() };
-        let mut answers = stream::iter(rows).map(call).buffered(CALLED_AT_ONCE);
-        while let Some((has_checked, row)) = answers.next().await {
-            match has_checked {
-                Some(true) => {}
-                Some(false) => roll.checking.push(row.name.into()),
-                None => roll.silent.push(row.name.into()),
-            }
-        }
-        Ok(roll)
+        Ok(RollCall { progress: progress_of(&rows), ..RollCall::of(rows.into_iter().map(call)).await })
+    }
+
+    /// Each call gives a holder's name, and whether it has checked its copies. One that hangs holds up no other.
+    async fn of(calls: impl Iterator<Item = impl Future<Output = (Option<bool>, Name)>>) -> RollCall {
+        let mut answers: Vec<_> = stream::iter(calls).buffer_unordered(CALLED_AT_ONCE).collect().await;
+        answers.sort_unstable();
+        let named = |answer| answers.iter().filter(move |it| it.0 == answer).map(|it| it.1.to_string());
+        RollCall { silent: named(None).collect(), checking: named(Some(false)).collect(), progress: 0 }
     }
 
     /// Before format 13 a holder may be of a release that answers at once, checked or not, so what it has reported stands.
@@ -126,6 +128,19 @@ pub async fn protection(client: &Client, holder: Option<HolderId>) -> anyhow::Re
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_holders_among_many_are_waited_for_side_by_side() {
+        let call = async |number: usize| {
+            let is_dark = number.is_multiple_of(50);
+            tokio::time::sleep(if is_dark { PATIENCE } else { PATIENCE / 1_000 }).await;
+            ((!is_dark).then_some(true), Name::from(format!("{number:04}")))
+        };
+        let began = tokio::time::Instant::now();
+        let roll = RollCall::of((0..2_000).map(call)).await;
+        assert!(began.elapsed() < 2 * PATIENCE);
+        assert!(roll.silent.len() == 40 && roll.silent.is_sorted() && roll.checking.is_empty());
+    }
 
     #[test]
     fn an_owner_that_counts_by_an_old_number_confirms_nothing() {

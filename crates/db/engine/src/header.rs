@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tablestack_schema::Row;
-use tablestack_wire::{Format, NodeId, Stamp};
+use tablestack_wire::{Format, NodeId, Since, Stamp};
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Row)]
 pub struct Header {
@@ -24,10 +24,20 @@ pub struct Header {
     pub unsafe_recoveries: u32,
     /// The format of the latest entry.
     pub format: Format,
+    /// How often the latest entry's budgets were halved, because its leader found rows dear, or had a backlog of entries.
+    #[serde(with = "Since::<15>")]
+    pub easing: u8,
+}
+
+impl Header {
+    /// The entry's share of what an ordinary entry may do.
+    pub fn eased(&self, budget: usize) -> usize {
+        budget.checked_shr(self.easing.into()).unwrap_or(0)
+    }
 }
 
 /// The memory that a store allows one large transaction. Stores measure it, and the leader logs the least.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Room {
     /// The allowance that follows from the memory that is left at present.
     pub now: u64,
@@ -35,6 +45,9 @@ pub struct Room {
     /// and need never fail for the lack of it.
     pub assured: u64,
     pub disk_is_short: bool,
+    /// About how many more bytes the disk takes before it is short, if that is known.
+    #[serde(with = "Since::<15>")]
+    pub disk_left: Option<u64>,
 }
 
 impl Room {
@@ -44,6 +57,7 @@ impl Room {
             now: self.now.min(other.now),
             assured: self.assured.min(other.assured),
             disk_is_short: self.disk_is_short || other.disk_is_short,
+            disk_left: self.disk_left.into_iter().chain(other.disk_left).min(),
         }
     }
 }

@@ -325,7 +325,7 @@ impl System {
             volumes: volumes.volumes.len() as u64,
             live_bytes: volumes.live_bytes,
             unsettled: ((volumes.unsettled_volumes.len() - volumes.balancing_volumes.len()) as u64)
-                .max(volumes.is_scanning().into())
+                .max(volumes.least_unscanned())
                 + gone
                 + short,
             with_lost_blocks: if self.content.awaits_heirs() {

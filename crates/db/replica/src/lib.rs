@@ -49,6 +49,7 @@ mod replica;
 mod replica_thread;
 mod room;
 mod ticker;
+mod toil;
 mod weighed;
 
 pub use checkpoint::{Checkpoint, Mark};

@@ -4,23 +4,30 @@
 //! taken by then, and all that other leaders have. So each request reserves its
 //! [weight](tablestack_wire::cost) until it is answered, from a budget that is a small share of the memory
 //! limit. Each class has a budget of its own, and so has each observer, so none can crowd out another.
+//!
+//! A full store refuses no vital call, and those leave rows behind when they are answered. So the heavy ones are taken ever
+//! more slowly as the memory fills, which leaves time to notice that, and to evict rows.
 
 use crate::machine::resident_memory;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 use tablestack_replica::Reservation;
-use tablestack_wire::Refusal;
 use tablestack_wire::cost::{Class, Cost};
 use tablestack_wire::limits::{LIGHT_WEIGHT, OBSERVER_REQUEST_WEIGHT, OBSERVER_WEIGHT, WEIGHT};
 use tablestack_wire::roles::{Credential, Role};
+use tablestack_wire::{Refusal, ensure};
 
 /// A budget is the memory limit divided by this, within reason.
 const BUDGET_DIVISOR: usize = 16;
 const LEAST_BUDGET: usize = 32 << 20;
 /// One call may also have the free memory divided by this. Other leaders may take such a call at the same time.
 const FREE_MEMORY_DIVISOR: usize = 4;
+/// In each such period, heavy vital calls may weigh the free memory divided by [`INTAKE_DIVISOR`], or be one call.
+const INTAKE_PERIOD: Duration = Duration::from_millis(100);
+const INTAKE_DIVISOR: usize = 4;
 
 pub struct Admission {
     memory_limit: usize,
@@ -28,6 +35,24 @@ pub struct Admission {
     lookups: Arc<Budget>,
     growth: Arc<Budget>,
     observers: Mutex<BTreeMap<Credential, Arc<Budget>>>,
+    intake: Mutex<Intake>,
+}
+
+#[derive(Default)]
+struct Intake {
+    period_ends: Option<Instant>,
+    /// The weight that this period may still take.
+    left: usize,
+}
+
+impl Intake {
+    fn has_room(&mut self, now: Instant, free_memory: impl FnOnce() -> usize) -> bool {
+        if self.period_ends.is_none_or(|end| now >= end) {
+            *self =
+                Intake { period_ends: Some(now + INTAKE_PERIOD), left: 1 + free_memory() / INTAKE_DIVISOR };
+        }
+        self.left > 0
+    }
 }
 
 struct Budget {
@@ -50,6 +75,7 @@ impl Admission {
             lookups: Budget::of(size),
             growth: Budget::of(size),
             observers: Mutex::default(),
+            intake: Mutex::default(),
         }
     }
 
@@ -67,17 +93,26 @@ impl Admission {
             // Light vital calls reserve nothing, since work under way must not wait for another partition. Each leader's queue
             // bounds them.
             Class::Vital if weight <= LIGHT_WEIGHT => return Ok(None),
-            Class::Vital => &self.vital,
+            Class::Vital => return self.admit_heavy_vital(Instant::now(), weight),
             Class::Lookup => &self.lookups,
             Class::Growth => &self.growth,
         };
         budget.reserve(weight)
     }
 
+    fn admit_heavy_vital(&self, now: Instant, weight: usize) -> Result<Reservation, Refusal> {
+        let mut intake = self.intake.lock();
+        ensure(intake.has_room(now, || self.free_memory()), Refusal::Busy)?;
+        self.vital.reserve(weight).inspect(|_| intake.left = intake.left.saturating_sub(weight))
+    }
+
     /// The heaviest call that this store has room for now.
     fn heaviest(&self) -> usize {
-        let free = self.memory_limit.saturating_sub(resident_memory().unwrap_or(0) as usize);
-        (self.growth.size + free / FREE_MEMORY_DIVISOR).max(WEIGHT.max)
+        (self.growth.size + self.free_memory() / FREE_MEMORY_DIVISOR).max(WEIGHT.max)
+    }
+
+    fn free_memory(&self) -> usize {
+        self.memory_limit.saturating_sub(resident_memory().unwrap_or(0) as usize)
     }
 }
 
@@ -117,6 +152,17 @@ mod tests {
         drop(first);
         assert!(admit(Class::Growth, WEIGHT.max).is_ok());
         assert!(matches!(admit(Class::Growth, WEIGHT.max + 1), Err(Refusal::TooLarge(_))));
+    }
+
+    #[test]
+    fn a_full_store_takes_one_heavy_vital_call_in_a_period_and_an_empty_one_all() {
+        let now = Instant::now();
+        let taken = |admission: &Admission, now| {
+            (0..100).filter(|_| admission.admit_heavy_vital(now, 1 << 20).is_ok()).count()
+        };
+        let full = Admission::new(0);
+        assert_eq!([now, now, now + INTAKE_PERIOD].map(|now| taken(&full, now)), [1, 0, 1]);
+        assert_eq!(taken(&Admission::new(1 << 50), now), 100);
     }
 
     #[test]

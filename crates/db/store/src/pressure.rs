@@ -35,6 +35,8 @@ const PURGE_KIB: i64 = 64;
 const PURGE_DELAY_MS: i64 = 4_000;
 /// How often the allocator is made to give back all free memory, in a shortage of it.
 const PURGE_INTERVAL: Duration = Duration::from_millis(500);
+/// The disk that is left is told in such steps.
+const DISK_STEP: u64 = 16 << 20;
 /// Rows are first evicted after 1,024 s without use, and so many halvings bring that to zero.
 const EVICTION_STEPS: u64 = 11;
 
@@ -47,7 +49,8 @@ pub async fn watch(node: Arc<Node>) {
         let disk_bytes = disk_size(&node.settings.data);
         *node.disk_bytes.lock() = disk_bytes.map(|size| size.saturating_sub(node.settings.disk_reserve));
         node.holding.holder.set_reserve(holders_reserve(&node));
-        let shortages = shortages(&node.settings, reserve(&node), spare_disk(&node), &before);
+        let spare_disk = spare_disk(&node);
+        let shortages = shortages(&node.settings, reserve(&node), spare_disk, &before);
         let now = shortages.iter().copied().max();
         if shortages != before {
             match now {
@@ -68,7 +71,7 @@ pub async fn watch(node: Arc<Node>) {
             tokio::task::spawn_blocking(|| mimalloc::collect(true));
             purged_at = Instant::now();
         }
-        let room = room(&node.settings, now);
+        let room = room(&node.settings, now, spare_disk);
         if room_before.replace(room) != Some(room) {
             node.inboxes().for_each(|inbox| inbox.push(Input::Room(room)));
         }
@@ -91,7 +94,7 @@ fn evict_after(used: u64, evict_above: u64) -> Duration {
 
 /// A large transaction may stage half of the memory that is left before a shortage is severe, since its commit needs as
 /// much again. All partitions draw on the same memory, so the more they stage, the less each may.
-fn room(settings: &Settings, shortage: Option<Shortage>) -> Room {
+fn room(settings: &Settings, shortage: Option<Shortage>, spare_disk: Option<u64>) -> Room {
     let left = match shortage {
         Some(Shortage { severe: true, .. }) => 0,
         _ => {
@@ -105,6 +108,8 @@ fn room(settings: &Settings, shortage: Option<Shortage>) -> Room {
         now: (left / 2 / step).max(1) * step,
         assured: settings.memory_limit / ASSURED_DIVISOR,
         disk_is_short: shortage.is_some_and(Shortage::is_of_disk),
+        disk_left: spare_disk
+            .map(|spare| spare.saturating_sub(settings.disk_reserve) / DISK_STEP * DISK_STEP),
     }
 }
 

@@ -51,11 +51,17 @@ impl Database {
         &self.txn.awaited_at
     }
 
+    /// How many rows the last entry has worked through for its messages and chores.
+    pub fn effort(&self) -> usize {
+        self.txn.whole_effort
+    }
+
     fn open_entry(&mut self, header: Header) {
         // Reads and pushes may have made reports. Only the leader runs those, so they must not reach the tables.
         invariant::take_reports();
         self.txn.swelling.begin();
         self.txn.awaited_at.clear();
+        self.txn.whole_effort = 0;
         let before = *self.header();
         let stamp = header.stamp.at_least(before.stamp);
         self.txn.system.header = Header { stamp, ..header };

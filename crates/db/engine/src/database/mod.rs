@@ -109,8 +109,12 @@ impl Database {
 
     /// Whether work was left over for a later entry.
     pub fn has_chores(&self) -> bool {
-        let has_own_messages = self.streams.outboxes.get(&self.here()).is_some_and(|own| !own.is_empty());
-        self.awaits_upgrade() || (has_own_messages || !self.streams.chores.is_empty()) && !self.is_throttled()
+        self.awaits_upgrade() || self.has_backlog() || !self.streams.chores.is_empty() && !self.is_throttled()
+    }
+
+    /// Whether the last entry has run out of budget for the partition's messages to itself.
+    pub fn has_backlog(&self) -> bool {
+        self.streams.outboxes.get(&self.here()).is_some_and(|own| !own.is_empty()) && !self.is_throttled()
     }
 
     /// Whether each tick needs an entry of its own.

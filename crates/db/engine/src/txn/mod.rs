@@ -24,7 +24,8 @@ use tablestack_wire::streams::Batch;
 use tablestack_wire::{HolderId, Misuse, Name, PartitionId, Refusal, Since, Time, UploadId, codec};
 
 /// How many rows one entry spends on the partition's messages to itself: about ten milliseconds' worth.
-const EFFORT_AN_ENTRY: usize = 32 << 10;
+const EFFORT_AN_ENTRY: usize = 8 << 10;
+const EFFORT_BEFORE_15: usize = 32 << 10;
 
 /// It dereferences to the [`System`], which tells the time and much else.
 #[derive(Clone, Default)]
@@ -44,6 +45,8 @@ pub struct Txn {
     pub(crate) awaited_at: Vec<PartitionId>,
     /// The rows that this entry's messages have worked through.
     pub(crate) effort: usize,
+    /// All the rows that the latest entry has worked through, with those of its chores.
+    pub(crate) whole_effort: usize,
     /// The rows of chores that this entry does beyond the usual.
     pub(crate) paid_for: usize,
     /// Tracks the pages that this entry has unpacked.
@@ -127,10 +130,12 @@ impl Txn {
     /// Counts rows that a message has worked through against the entry's budget.
     pub fn spend(&mut self, rows: usize) {
         self.effort += rows;
+        self.whole_effort += rows;
     }
 
     pub(crate) fn has_budget(&self) -> bool {
-        self.effort < EFFORT_AN_ENTRY
+        let budget = if self.format().has::<15>() { EFFORT_AN_ENTRY } else { EFFORT_BEFORE_15 };
+        self.effort < self.header().eased(budget)
     }
 
     /// Adds a row to the table of events. `kind` is a word or two in snake case.

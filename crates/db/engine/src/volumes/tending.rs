@@ -287,9 +287,9 @@ impl Volumes {
         }
     }
 
-    /// Whether some volumes have yet to be looked at, whose holder has died or is leaving.
-    pub fn is_scanning(&self) -> bool {
-        !self.holder_scans.is_empty()
+    /// Stands for the volumes that have yet to be looked at: one for each such holder. It falls as the scan goes on.
+    pub fn least_unscanned(&self) -> u64 {
+        self.holder_scans.len().min(self.volumes.len().max(1)) as u64
     }
 
     pub(crate) fn on_tick(&mut self, policy: &Policy) {
@@ -303,20 +303,29 @@ impl Volumes {
         for serial in take_due(&mut self.volume_announcements, policy.ticks) {
             self.edit(serial, policy, |_, volume| volume.unannounced_bytes = 0);
         }
-        if let Some(&(holder, from)) = self.holder_scans.first() {
-            let serials = Vec::from_iter(self.held_by(holder, from).take(VOLUMES_A_TICK));
-            match serials.get(VOLUMES_A_TICK - 1) {
-                Some(last) => self.holder_scans.insert(holder, last + 1),
-                None => self.holder_scans.remove(&holder),
-            };
-            serials.into_iter().for_each(|serial| self.edit(serial, policy, |_, _| {}));
-        }
+        self.scan(policy);
         // A holder may have come, or come back, that can take one of these.
         let unsettled = self.unsettled_volumes.iter_from(&self.next_unsettled).map(|&(serial, ())| serial);
         let serials = Vec::from_iter(unsettled.take(UNSETTLED_A_TICK));
         self.next_unsettled = serials.get(UNSETTLED_A_TICK - 1).map_or(0, |last| last + 1);
         serials.into_iter().for_each(|serial| self.edit(serial, policy, |_, _| {}));
         self.forget_changes(policy.ticks);
+    }
+
+    /// Looks at a tick's worth of volumes, of as many holders as that takes.
+    fn scan(&mut self, policy: &Policy) {
+        let mut room = VOLUMES_A_TICK;
+        while room > 0
+            && let Some(&(holder, from)) = self.holder_scans.first()
+        {
+            let serials = Vec::from_iter(self.held_by(holder, from).take(room));
+            match serials.get(room - 1) {
+                Some(last) => self.holder_scans.insert(holder, last + 1),
+                None => self.holder_scans.remove(&holder),
+            };
+            room = if policy.format.has::<15>() { room - serials.len().max(1) } else { 0 };
+            serials.into_iter().for_each(|serial| self.edit(serial, policy, |_, _| {}));
+        }
     }
 
     fn forget_changes(&mut self, ticks: u64) {

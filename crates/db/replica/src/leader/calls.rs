@@ -7,7 +7,7 @@
 //!
 //! But an entry stays short enough to run in some milliseconds. When more vital calls wait than that, the leader is
 //! *backed up*, and its [pipeline](super::pipeline) says when they go. The calls that are in no hurry are heartbeats,
-//! which cost next to nothing and go with every entry.
+//! which cost next to nothing and go with every entry. Where rows are [dear](crate::toil), entries are shorter still.
 
 use super::streams::Delivery;
 use crate::context::{Asker, Context};
@@ -83,6 +83,8 @@ struct Queue {
     calls: VecDeque<Queued>,
     bytes: usize,
     work: usize,
+    /// How much more work it has given to entries than its share.
+    excess: usize,
 }
 
 /// The calls of one entry.
@@ -114,6 +116,14 @@ impl Queue {
             batch.room -= call.size();
             batch.calls.push(call);
         }
+    }
+
+    /// One call may be many times an eased entry's share of `work`. While others wait too, the next entries make up for
+    /// that, as in deficit round robin (Shreedhar and Varghese, 1995).
+    fn give_share(&mut self, batch: &mut Batch, bytes: usize, work: usize, is_contested: bool) {
+        let (owed, before) = (if is_contested { self.excess } else { 0 }, self.work);
+        self.give(batch, bytes, work.saturating_sub(owed));
+        self.excess = (owed + before - self.work).saturating_sub(work);
     }
 }
 
@@ -159,13 +169,21 @@ impl Queues {
     }
 
     /// Each class has its own share of an entry, so none can starve another.
-    pub fn take_batch(&mut self, config: &Config, growth_bytes: usize) -> Vec<Queued> {
+    pub fn take_batch(&mut self, config: &Config, easing: u8) -> Vec<Queued> {
         let calls = Vec::with_capacity(self.vital.calls.len() + self.unhurried.calls.len() + 1);
         let mut batch = Batch { calls, room: MAX_ENTRY_BYTES };
-        self.vital.give(&mut batch, config.entry_bytes, config.entry_work_bytes);
+        let eased = |bytes: usize| (bytes >> easing).max(1);
+        self.vital.give(&mut batch, config.entry_bytes, eased(config.entry_work_bytes));
+        let is_contested = easing > 0 && !self.vital.calls.is_empty();
         self.unhurried.give(&mut batch, config.entry_bytes, usize::MAX);
-        self.lookups.give(&mut batch, growth_bytes, usize::MAX);
-        self.growth.give(&mut batch, growth_bytes, usize::MAX);
+        for queue in [&mut self.lookups, &mut self.growth] {
+            queue.give_share(
+                &mut batch,
+                config.entry_growth_bytes,
+                eased(config.entry_growth_bytes),
+                is_contested,
+            );
+        }
         self.is_due &= self.is_pressing();
         batch.calls
     }

@@ -79,9 +79,11 @@ impl Deltas {
         self.covered_after
     }
 
-    pub fn count(&mut self, body: &Body) {
+    /// An entry that leaves a backlog of messages counts by its `toil`, since it may have no calls at all.
+    pub fn count(&mut self, body: &Body, toil: Option<usize>) {
         if body.busy {
-            self.calls_bytes += body.calls.iter().map(|call| call.invocation.len() as u64).sum::<u64>();
+            let calls = || body.calls.iter().map(|call| call.invocation.len()).sum();
+            self.calls_bytes += toil.unwrap_or_else(calls) as u64;
         }
     }
 

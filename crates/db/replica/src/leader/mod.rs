@@ -22,6 +22,7 @@ use crate::context::{Asker, Context};
 use crate::entry::Body;
 use crate::log::Raft;
 use crate::peer::{Batches, BlobResponse, Readiness, Route};
+use crate::toil::{self, Strain, Toil};
 use crate::{ConnectionId, Entry, Reservation, ticker};
 use bytes::Bytes;
 use calls::{Caller, Queued, Queues};
@@ -71,6 +72,7 @@ pub(crate) struct Leader {
     partition: PartitionId,
     queues: Queues,
     pipeline: pipeline::Pipeline,
+    strain: Strain,
     /// The epoch of the last entry that it has logged.
     logged_epoch: Epoch,
     blob_log: blob_log::BlobLog,
@@ -117,6 +119,7 @@ impl Leader {
             partition,
             queues,
             pipeline: pipeline::Pipeline::default(),
+            strain: Strain::default(),
             logged_epoch: Epoch::default(),
             blob_log: blob_log::BlobLog::new(partition, raft.term),
             routes: pushes::Routes::default(),
@@ -243,7 +246,7 @@ impl Leader {
         if cx.ticks > 0 && may_jump {
             self.tick(cx, raft, database);
         }
-        while self.queues.is_backed_up(&cx.config) && self.pipeline.has_room_for_a_full_entry(cx) {
+        while self.is_backed_up(cx, database) && self.pipeline.has_room_for_a_full_entry(cx) {
             self.propose(cx, raft, database);
         }
         if cx.cadence.is_due() {
@@ -296,6 +299,23 @@ impl Leader {
             && !database.awaits_tick()
     }
 
+    /// Whether more work waits than one entry should do. While rows are dear, any work counts.
+    fn is_backed_up(&self, cx: &Context, database: &Database) -> bool {
+        self.queues.is_backed_up(&cx.config)
+            || database.has_backlog()
+            || self.strain.easing() > 0 && self.queues.is_pressing()
+    }
+
+    /// Follows each entry that is [run](Self::run).
+    pub fn note_toil(&mut self, cx: &Context, database: &Database, body: &Body, toil: Toil) {
+        let before = self.strain.easing();
+        self.strain.note(cx, toil);
+        if self.strain.easing() > before {
+            self.pipeline.narrow();
+        }
+        self.deltas.count(body, database.has_backlog().then_some(toil.planned));
+    }
+
     fn wants_entry(&self, cx: &Context, database: &Database) -> bool {
         // A leader that is soon replaced must still have counted the time before its election.
         let owes_interregnum = self.interregnum > 0 && database.header().term < self.term;
@@ -308,12 +328,12 @@ impl Leader {
     fn propose(&mut self, cx: &Context, raft: &mut Raft, database: &Database) {
         let ticks = mem::take(&mut self.ticks);
         let busy = self.queues.is_pressing() || database.has_chores();
-        let growth_bytes = cx.config.entry_growth_bytes;
-        let is_backed_up = self.queues.is_backed_up(&cx.config);
+        let is_backed_up = self.is_backed_up(cx, database);
         let is_full = is_backed_up && self.pipeline.has_room_for_a_full_entry(cx);
-        let mut batch = match is_backed_up && !is_full {
-            true => self.queues.take_unhurried(&cx.config),
-            false => self.queues.take_batch(&cx.config, growth_bytes),
+        let (mut batch, easing) = match self.strain.easing() {
+            easing if is_full || !is_backed_up => (self.queues.take_batch(&cx.config, easing), easing),
+            0 if !database.has_backlog() => (self.queues.take_unhurried(&cx.config), 0),
+            _ => (self.queues.take_unhurried(&cx.config), toil::IDLE),
         };
         if ticks > 0
             && let Some(trim) = self.senders.trim(database)
@@ -336,6 +356,7 @@ impl Leader {
                 room,
                 unsafe_recoveries: raft.store().members.unsafe_recoveries,
                 format: cx.map.format(),
+                easing,
             },
             recovering: self.followers.recovering(),
             busy,
@@ -353,7 +374,7 @@ impl Leader {
     /// Applies a committed entry, and lets out what waited for it: answers first, then pushes.
     pub fn run(&mut self, cx: &mut Context, database: &mut Database, entry: &Entry, body: &Body) {
         let own = entry.term == self.term;
-        let is_backed_up = self.queues.is_backed_up(&cx.config);
+        let is_backed_up = self.is_backed_up(cx, database);
         let mut callers = if own { self.pipeline.pop(cx, is_backed_up) } else { Vec::new() }.into_iter();
         let before = database.stamp().epoch;
         self.snapshots.freeze(cx, database, before, body.header.stamp.epoch);
@@ -369,7 +390,6 @@ impl Leader {
         // The map partition opens epochs itself, as the last act of an entry.
         self.snapshots.freeze(cx, database, before.max(body.header.stamp.epoch), database.stamp().epoch);
 
-        self.deltas.count(body);
         let mut declined = Vec::new();
         for answer in answers {
             match callers.next() {

@@ -63,6 +63,11 @@ impl Pipeline {
         self.full < cx.config.entries_in_flight + self.growth
     }
 
+    /// Entries have become dearer, so the window that suited the earlier ones is too wide.
+    pub fn narrow(&mut self) {
+        self.growth /= 2;
+    }
+
     /// For how long the oldest entry has been in flight.
     pub fn age(&self, cx: &Context) -> Duration {
         self.entries.front().map_or(Duration::ZERO, |oldest| cx.since(oldest.at))

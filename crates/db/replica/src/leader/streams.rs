@@ -20,6 +20,8 @@ use tablestack_wire::{NodeId, PartitionId, codec};
 
 /// A window is sent in at least this many messages, and a receipt is due after each such part.
 const PARTS_OF_WINDOW: usize = 4;
+/// A message takes no further batch once it is this large. Its receiver runs it in one entry, however dear its rows are.
+const PART_BYTES: usize = 16 << 10;
 /// After so many tries without a receipt, it may be that no replica of the receiver is in reach.
 const MISSES_BEFORE_DETOURS: u32 = 3;
 
@@ -197,7 +199,7 @@ impl Sender {
 
     fn pack(&mut self, cx: &Context, source: PartitionId, outbox: &Outbox) -> Batches {
         let urgent = self.flow == Flow::Probing;
-        let limit = if urgent { 0 } else { cx.config.stream_window_bytes / PARTS_OF_WINDOW };
+        let limit = if urgent { 0 } else { PART_BYTES.min(cx.config.stream_window_bytes / PARTS_OF_WINDOW) };
         let (mut batches, mut bytes) = (Vec::new(), 0);
         let (first, unsent) = outbox.run_from(self.next());
         for batch in unsent {

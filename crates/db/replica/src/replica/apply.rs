@@ -7,6 +7,7 @@ use super::Replica;
 use crate::context::Context;
 use crate::entry::Body;
 use crate::recovery::Recovery;
+use crate::toil::Toil;
 use crate::{Effect, Entry, LogRead, Mark};
 use std::collections::VecDeque;
 use tablestack_engine::Database;
@@ -49,17 +50,18 @@ impl Replica {
     pub(super) fn apply(&mut self, cx: &mut Context) -> usize {
         self.replay.stalled &= !cx.beat;
         let mut unpacked = 0;
-        while self.applied() < self.appliable()
-            && cx.may_apply > 0
-            && unpacked < SWELLING_BYTES
-            && !self.must_pack_first(cx)
-        {
+        while self.applied() < self.appliable() && cx.may_apply > 0 && !self.must_pack_first(cx) {
             let Some(entry) = self.next_entry(cx) else { break };
             cx.may_apply -= 1;
             if let Some(inflated) = entry.inflate() {
-                cx.may_apply = cx.may_apply.saturating_sub(inflated.size());
                 let body = inflated.body();
-                unpacked += weigh_unpacking(|| self.run(cx, &entry, &body)).1.min(SWELLING_BYTES);
+                let ((), bytes) = weigh_unpacking(|| self.run(cx, &entry, &body));
+                let toil = Toil::new(inflated.size(), self.database.effort(), bytes);
+                cx.may_apply = cx.may_apply.saturating_sub(toil.whole());
+                if let Some(leader) = &mut self.leader {
+                    leader.note_toil(cx, &self.database, &body, toil);
+                }
+                unpacked += bytes.min(SWELLING_BYTES);
             }
             self.raft.raft_log.applied = entry.index;
         }

@@ -20,7 +20,8 @@ use tablestack_protocol::{Inode, PartitionId};
 
 /// A bit lasts for the rest of its generation, and for all of the next.
 const GENERATION_TICKS: u64 = 40;
-/// A reader with a very large transaction may keep its walks for so many generations.
+/// A reader with a very large transaction may keep its walks for so many generations. Only the transaction's own walks are
+/// kept for longer, while it gets further: otherwise a slow one would lose its first names before it had its last.
 const MAX_GENERATIONS: Generation = 12;
 /// How many rows a tick drops from each table, at most.
 const DROPPED_A_TICK: usize = 32 << 10;
@@ -79,6 +80,10 @@ impl Files {
                 }
             }
         }
+        let lapsed = self.long_walkers.iter().filter(|(_, walker)| walker.until_tick <= txn.ticks());
+        for timestamp in Vec::from_iter(lapsed.map(|row| row.0)) {
+            self.long_walkers.remove(&timestamp);
+        }
         self.drop_expired_bits();
         self.names.drop_old_revocations(DROPPED_A_TICK);
     }
@@ -97,7 +102,8 @@ impl Files {
 
     /// The home asks again if it gets no answer.
     pub(super) fn on_expire(&mut self, txn: &mut Txn, home: PartitionId, last_walk: u64, is_overdue: bool) {
-        if is_overdue || txn.ticks() >= self.walks_kept_until {
+        let is_needed = self.long_walkers.iter().any(|(_, walker)| walker.first_walk <= last_walk);
+        if !is_needed && (is_overdue || txn.ticks() >= self.walks_kept_until) {
             if !Bug::SkipExpiry.is_planted() {
                 self.names.expire_walks(last_walk);
             }

@@ -17,8 +17,8 @@ pub use names::Names;
 pub(crate) use path_cache::{PathCache, ReadSet};
 pub(crate) use trails::{Generation, TRAIL_NAMES};
 pub use trails::{Readers, Step, Trail};
-pub(crate) use waiting::ParkedCalls;
 pub use waiting::{Asker, Intent, IntentState, LockRequest, Parked, Purpose, Temporary, Woken};
+pub(crate) use waiting::{LongWalker, ParkedCalls};
 
 use recent::Recent;
 use std::sync::Arc;
@@ -90,6 +90,10 @@ pub struct Files {
     /// Until this tick, a very large transaction keeps the partition's walks from expiring.
     #[since(12)]
     pub(crate) walks_kept_until: u64,
+    /// The very large transactions that have parked lately. Each keeps its walks from expiring, however old they are.
+    #[since(15)]
+    #[table(key(..))]
+    pub(crate) long_walkers: Tree<TxnTimestamp, LongWalker>,
     /// Hashes of the names and paths that tasks have missed lately.
     pub(crate) missed: Recent,
     /// Hashes of the directories that were lent ahead lately, with their readers.

@@ -136,6 +136,10 @@ impl Names {
         self.last_walk
     }
 
+    pub(crate) fn next_walk(&self) -> u64 {
+        self.last_walk.saturating_add(1)
+    }
+
     pub(crate) fn has_expired(&self, walk: u64) -> bool {
         walk <= self.last_expired
     }

@@ -61,6 +61,14 @@ impl Parked {
     }
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]
+pub struct LongWalker {
+    /// The serial number of the first walk that it keeps.
+    pub(crate) first_walk: u64,
+    /// The tick until which it does so, unless it parks again.
+    pub(crate) until_tick: u64,
+}
+
 /// A commit's hold on one name whose home is elsewhere.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Intent {

@@ -13,7 +13,8 @@
 use crate::messages::FileMessage;
 use crate::sharing::{Way, release};
 use crate::tables::{
-    Asker, Files, Intent, Key, LockRequest, Need, Parked, Purpose, TxnTimestamp, Woken, take_distinct,
+    Asker, Files, Intent, Key, LockRequest, LongWalker, Need, Parked, Purpose, TxnTimestamp, Woken,
+    take_distinct,
 };
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
@@ -99,6 +100,7 @@ impl Files {
             parked.lasting = before.lasting;
             (parked.trails, parked.rounds) = (before.trails, before.rounds);
         }
+        let first_walk = self.names.next_walk();
         for way in ways {
             match self.begin_walk(txn, timestamp, way) {
                 Ok(()) => parked.looking += 1,
@@ -106,8 +108,15 @@ impl Files {
             }
         }
         parked.rounds += u8::from(parked.looking > 0 && !is_ahead);
-        if parked.looking as usize >= LINGERING_FROM_LOCK_REQUESTS {
-            self.walks_kept_until = txn.ticks() + LINGER_TICKS;
+        let (is_large, until_tick) =
+            (parked.looking as usize >= LINGERING_FROM_LOCK_REQUESTS, txn.ticks() + LINGER_TICKS);
+        if is_large {
+            self.walks_kept_until = until_tick;
+        }
+        if is_large && txn.format().has::<15>() || self.long_walkers.contains(&timestamp) {
+            let walker =
+                self.long_walkers.get_or_insert_with(&timestamp, || LongWalker { first_walk, until_tick });
+            walker.until_tick = until_tick;
         }
         let may_prepare = !parked.borrows_all && changed.len() < MAX_INTENTS && unseen_from == 0 && !is_ahead;
         if may_prepare && let Some(intents) = self.prepare(txn, timestamp, &changed, &rows) {

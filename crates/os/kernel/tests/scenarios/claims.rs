@@ -206,3 +206,19 @@ fn a_task_on_a_partition_without_workers_gets_memory_that_a_backlog_fills() {
         assert_eq!(crew.states([late]), [Running], "with {memory_mb} MB");
     }
 }
+
+#[test]
+fn a_worker_that_has_come_for_a_task_with_needs_is_filled_before_it_goes_to_the_next_rival() {
+    let mut crew = Crew::new();
+    crew.memory_mb = 1000;
+    let here = crew.submit::<8>(HERE, 1, 0);
+    let there = crew.submit::<4>(THERE, 1, 0);
+    crew.wait(20);
+    crew.memory_mb = 4000;
+    crew.hire(HERE, 8, 0);
+    assert_eq!(crew.states(here)[..4], [Running; 4]);
+    crew.wait(1);
+    here[..4].iter().for_each(|&task| crew.finish(task));
+    crew.wait(3);
+    assert_eq!(crew.states(there), [Running; 4]);
+}

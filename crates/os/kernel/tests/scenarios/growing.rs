@@ -5,7 +5,7 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::collections::BTreeMap;
-use tablestack_engine::{Database, Header};
+use tablestack_engine::{Database, Header, Room};
 use tablestack_kernel::OS;
 use tablestack_protocol::cluster::{ClusterMap, Store};
 use tablestack_protocol::codec::{self, Encoded};
@@ -35,13 +35,14 @@ struct World {
     calls: u32,
     /// The number of the next batch from one partition to another.
     delivered: BTreeMap<(usize, usize), u64>,
+    room: Option<Room>,
 }
 
 impl World {
     fn new() -> World {
         let map = ClusterMap::bootstrap(vec![Store::new(NodeId(1), "nowhere", "")], 1, PARTITIONS as u16, 0);
         let databases = map.partitions.keys().map(|&id| Database::new(&OS, id, map.clone())).collect();
-        World { databases, calls: 0, delivered: BTreeMap::new() }
+        World { databases, calls: 0, delivered: BTreeMap::new(), room: None }
     }
 
     fn call(&mut self, at: usize, call: impl Into<Call>) -> Answer {
@@ -50,7 +51,7 @@ impl World {
         let id = call.needs_id.then_some(CallId { at: Time(0), nonce: self.calls.into() });
         let mut blob = Extent { len: 1, ..Extent::default() };
         blob.address.offset = self.calls;
-        database.begin(Header::default());
+        database.begin(Header { room: self.room, ..Header::default() });
         let answer = database.call(&call.encode(id), Some(blob));
         database.finish();
         database.check().unwrap();
@@ -178,4 +179,36 @@ fn a_job_ends_with_its_last_task_and_leaves_no_bytes_behind() {
             "seed {seed}"
         );
     }
+}
+
+#[test]
+fn a_job_that_spawns_while_its_tasks_take_more_disk_than_is_left_fails() {
+    let end = |disk_left, first: &str| {
+        let mut world = World::new();
+        let ample = 1 << 30;
+        world.room = Some(Room { now: ample, assured: ample, disk_is_short: false, disk_left });
+        world
+            .call(0, BeginJob { name: "job".into(), key: Default::default(), user: None, reuses: false })
+            .unwrap();
+        world.deliver_all();
+        let work = Encoded::from_bytes(vec![0; 500_000].into());
+        let large =
+            (0..100).map(|number| NamedTask { work: work.clone(), ..task(&format!("{number:09}"), None) });
+        for task in large.chain([NamedTask { priority: 1, ..task(first, None) }]) {
+            let additions = Additions { constants: Vec::new(), tasks: vec![task] };
+            world.call(1, Grow { job: JOB, additions }).unwrap();
+        }
+        world.call(0, CloseJob { job: JOB }).unwrap();
+        for _ in 0..200 {
+            world.deliver_all();
+            (1..=PARTITIONS).for_each(|at| world.work(at));
+            if world.job().state != JobState::Running {
+                break;
+            }
+        }
+        world.job().state
+    };
+    assert_eq!(end(Some(10 << 20), "/"), JobState::Failed);
+    assert_eq!(end(Some(1 << 30), "/"), JobState::Done);
+    assert_eq!(end(Some(10 << 20), "spawns nothing"), JobState::Done);
 }

@@ -20,7 +20,7 @@ const ROOM: u64 = 1 << 20;
 const PARTS_THAT_FIT: u32 = 15;
 
 fn room(now: u64) -> Option<Room> {
-    Some(Room { now, assured: ROOM / 2, disk_is_short: false })
+    Some(Room { now, assured: ROOM / 2, disk_is_short: false, disk_left: None })
 }
 
 /// Ticks pass, and the worker renews its leases.
@@ -181,7 +181,7 @@ fn a_task_whose_messages_fill_the_disk_twice_fails_and_leaves_none_of_them() {
         Outgoing { to: Receiver::Mailbox("box".into()), body };
         MAX_EFFECTS_ON_FULL_DISK / MAX_MESSAGE_BYTES
     ];
-    let full = Some(Room { now: ROOM, assured: ROOM, disk_is_short: true });
+    let full = Some(Room { now: ROOM, assured: ROOM, disk_is_short: true, disk_left: None });
     for state in [TaskState::Ready, TaskState::Failed] {
         pass(&mut scenario, &worker, Header { room: room(ROOM), ..Header::default() });
         let lease = worker.leases(&scenario).remove(0);

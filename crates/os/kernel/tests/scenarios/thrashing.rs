@@ -72,3 +72,39 @@ fn a_home_that_is_behind_gets_no_more_to_do_until_it_has_caught_up_or_is_down() 
     }
     assert_eq!(worker.leases(&scenario).len(), TASKS as usize);
 }
+
+#[test]
+fn a_task_with_very_many_reads_keeps_its_first_names_while_it_slowly_finds_the_others() {
+    let seconds_to_start = |format| {
+        let mut scenario = Scenario::new(2);
+        for at in [HOME, READER] {
+            scenario.entry_with(at, Header { format, ..*scenario.databases[at].header() }, None::<Call>);
+        }
+        let paths = Vec::from_iter((0..80_000).map(|number| format!("/top/{number}")));
+        for some in paths.chunks(10_000) {
+            let ops = some.iter().map(|path| write(path, false)).collect();
+            scenario.call(HOME, Transact { ops }).unwrap();
+        }
+        let stat = Transact { ops: vec![FileOp::Stat { path: "/top".parse().unwrap() }] };
+        let _parked = scenario.call(READER, stat);
+        scenario.drain(&[HOME, READER]);
+        let worker = Puppet::hire(&mut scenario, READER, 1);
+        let spec = Spec { reads: paths.iter().map(String::as_str).collect(), ..Spec::default() };
+        let tasks = vec![NewTask { number: 0, id: "gather".into(), slots: 1, spec }];
+        scenario
+            .call(READER, Submit { job: JOB, reuses: false, chunk: 0, tasks, edges: Vec::new() })
+            .unwrap();
+        (0..150).find(|_| {
+            for (at, other) in [(HOME, READER), (READER, HOME)] {
+                let mut header = Header { ticks: 10, ..*scenario.databases[at].header() };
+                header.stamp.time = header.stamp.time.after(10 * TICK);
+                scenario.entry_with(at, header, None::<Call>);
+                scenario.deliver_one(at, other);
+            }
+            worker.beat(&mut scenario);
+            scenario.databases[READER].os().scheduler.task(JOB, 0).unwrap().is_leased()
+        })
+    };
+    let seconds = [Format(14), Format::CURRENT].map(seconds_to_start);
+    assert!(matches!(seconds, [None, Some(60..)]), "{seconds:?}");
+}

@@ -425,3 +425,14 @@ fn an_offer_for_an_open_volume_is_a_source_as_soon_as_that_closes() {
     farm.scenario.close_volume(volume);
     assert!(farm.listing(named.holder, volume).peers.contains(&other));
 }
+
+#[test]
+fn one_tick_scans_many_holders_that_have_few_volumes() {
+    let mut farm = Farm::of(60);
+    (0..40).for_each(|_| _ = farm.closed_volume());
+    farm.beating.iter_mut().for_each(|beat| beat.address = format!("new-{}", beat.address).into());
+    farm.wait(0);
+    assert!(farm.unsettled() > 10, "the scan shows how much is left");
+    farm.wait(10);
+    assert_eq!(farm.unsettled(), 0);
+}

@@ -5,7 +5,7 @@
 //! full of wide tasks, in proportion to the slots that those will leave over. If a partition has no task for a gap, the
 //! [balancer](super::balancer) sends the worker to a partition that has.
 
-use super::pool::{Dispatch, Offer, TASKS_AN_ENTRY};
+use super::pool::{Dispatch, Offer, tasks_this_entry};
 use super::start::Start;
 use super::turns::{Queue, Turns};
 use crate::context::Context;
@@ -29,7 +29,7 @@ impl Scheduler {
         gaps.sort_by_key(|offer| Reverse(offer.free));
         let pool = mem::replace(&mut dispatch.pool, gaps);
         let (mut turns, staging_limit) = (Turns::up_to(1, self, cx.txn.ticks()), dispatch.staging_limit());
-        for _ in 0..TASKS_AN_ENTRY {
+        for _ in 0..tasks_this_entry(cx.txn) {
             let Some(Queue { job, head, .. }) = turns.first() else { break };
             if dispatch.pool.is_empty() || u64::from(self.staging) >= staging_limit {
                 break;

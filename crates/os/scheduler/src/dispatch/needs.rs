@@ -12,7 +12,7 @@
 use super::claims::workers_to_keep;
 use super::pool::{Dispatch, Earmark, Offer, Shortage};
 use super::turns::Queue;
-use crate::tables::{QueueKey, Request, Scheduler, Task, Want};
+use crate::tables::{QueueKey, Request, Scheduler, Session, Task, Want};
 use std::cmp::Reverse;
 use std::time::Duration;
 use tablestack_engine::{System, Txn};
@@ -25,6 +25,9 @@ pub(super) const RIVAL_LEAD_TICKS: u64 = 10;
 /// A worker stays this long before it is sent to a rival, so that what its last session has released can catch up with it.
 /// Otherwise it could go round for ever with a part of its memory one stay behind.
 const SETTLING: Duration = Duration::from_millis(50);
+/// A worker that has started a task here works for this partition until it has stayed so long, whichever rivals of the same
+/// priority wait. Otherwise, once many have waited for long, it would start one task at each stay, and so keep them waiting.
+const LEAST_TURN: Duration = Duration::from_millis(100);
 
 impl Scheduler {
     pub(super) fn needs_at(&self, job: JobId, place: QueueKey) -> Needs {
@@ -121,7 +124,12 @@ impl Scheduler {
             if want.priority == queue.priority() && self.is_ahead_of(&want, queue.job) {
                 continue;
             }
-            let may_use = |offer: &Offer| offer.may_be_claimed(want.width);
+            let takes_turns = want.priority == queue.priority() && txn.format().has::<15>();
+            let has_turn = |it: &Session| it.next_lease_id > 0 && txn.now().since(it.opened_at) < LEAST_TURN;
+            let may_use = |offer: &Offer| {
+                offer.may_be_claimed(want.width)
+                    && !(takes_turns && self.sessions.get(&offer.session).is_some_and(has_turn))
+            };
             let serves =
                 |offer: &Offer| may_use(offer) && self.serves(&dispatch.shortage, offer.session, &want);
             match dispatch.pool.iter().position(serves) {

@@ -4,6 +4,7 @@ use super::turns::Queue;
 use crate::tables::{Need, Request, Scheduler, SearchId, Session};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use tablestack_engine::System;
 use tablestack_protocol::resources::Amounts;
 use tablestack_protocol::{PartitionId, SessionId};
 
@@ -11,6 +12,12 @@ use tablestack_protocol::{PartitionId, SessionId};
 const STAGING_AHEAD: u64 = 256;
 /// How many tasks one entry takes from the queues for slots, for reserves, and from among the deferred.
 pub(super) const TASKS_AN_ENTRY: usize = 16 << 10;
+/// An entry that is eased takes fewer, but always so many.
+const FEWEST_TASKS: usize = 16;
+
+pub(super) fn tasks_this_entry(system: &System) -> usize {
+    system.header().eased(TASKS_AN_ENTRY).max(FEWEST_TASKS)
+}
 
 /// What a dispatch could not start.
 #[derive(Default)]

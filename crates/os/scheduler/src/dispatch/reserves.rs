@@ -9,7 +9,7 @@
 
 use super::locality::Sources;
 use super::needs::RIVAL_LEAD_TICKS;
-use super::pool::{Dispatch, Offer, TASKS_AN_ENTRY};
+use super::pool::{Dispatch, Offer, tasks_this_entry};
 use super::start::Start;
 use super::turns::{Queue, Turns};
 use crate::context::Context;
@@ -83,7 +83,7 @@ impl Scheduler {
         }
         let mut pooled_for = None;
         let mut staging_limit = 0;
-        for _ in 0..TASKS_AN_ENTRY {
+        for _ in 0..tasks_this_entry(cx.txn) {
             let Some(queue @ Queue { job, head, .. }) = turns.first() else { break };
             if pooled_for.replace(queue.priority()) != Some(queue.priority()) {
                 self.pool_reserves(cx.txn, dispatch, queue);

@@ -8,7 +8,7 @@
 
 use super::claims::workers_to_keep;
 use super::locality::Sources;
-use super::pool::{Dispatch, Offer, Shortage, TASKS_AN_ENTRY};
+use super::pool::{Dispatch, Offer, Shortage, tasks_this_entry};
 use super::start::Start;
 use super::turns::{Queue, Turns};
 use crate::context::Context;
@@ -65,7 +65,7 @@ impl Scheduler {
     fn dispatch_queues(&mut self, cx: &mut Context, dispatch: &mut Dispatch, mut turns: Turns) {
         let staging_limit = dispatch.staging_limit();
         // A queue that fits no worker uses no turn, or enough of them would use all.
-        let mut turns_left = TASKS_AN_ENTRY;
+        let mut turns_left = tasks_this_entry(cx.txn);
         while turns_left > 0 && !dispatch.pool.is_empty() && u64::from(self.staging) < staging_limit {
             let Some(queue @ Queue { job, head, .. }) = turns.first() else { break };
             self.yield_to_urgent(cx.txn, dispatch, queue);

@@ -65,7 +65,7 @@ impl Scheduler {
             part.defer_while_paused(cx.txn, number);
             return None;
         }
-        if part.put_aside(cx.txn, number, congested)? {
+        if part.put_aside(cx.txn, number, congested)? || part.fail_if_runaway(cx.txn, number) {
             return None;
         }
         let inputs = match part.find_inputs(cx, None, number)? {

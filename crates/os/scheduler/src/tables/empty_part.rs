@@ -63,6 +63,8 @@ impl EmptyPart {
             versions: _,
             offers: _,
             spawners: _,
+            added_bytes: _,
+            ran_away_in: _,
         } = growth;
         let growth = growth.is_in_use().then(|| Box::new((homes.clone(), *key, tally.clone())));
         EmptyPart { stopped, round, growth, owner, reuses, steering: steering.clone(), may_reopen }

@@ -24,6 +24,12 @@ pub struct Growth {
     pub(crate) jammed: Option<Name>,
     /// Whether the part starts no task, because one of the job's partitions is congested or that mailbox is jammed.
     pub(crate) held_back: bool,
+    /// The size of all the tasks that have been added here.
+    #[since(15)]
+    pub(crate) added_bytes: u64,
+    /// The round in which the job was found to spawn more tasks than the stores have room for.
+    #[since(15)]
+    pub(crate) ran_away_in: Option<u32>,
     /// The number of each task of a growing job, given when the task was first mentioned.
     #[table(name = "task_numbers", key(id), value(number))]
     pub(crate) numbers: Tree<Name, TaskNumber>,

@@ -7,11 +7,12 @@ use crate::messages::{SchedulerMessage, Share};
 use crate::tables::{Kept, Part, PartMut, Task};
 use smol_str::format_smolstr;
 use std::collections::BTreeMap;
-use tablestack_engine::Txn;
+use tablestack_engine::{System, Txn};
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::growing::{Additions, NamedTask, ValueName, home, is_made_up, taken_id};
 use tablestack_protocol::interpreter::Preface;
+use tablestack_protocol::jobs::Progress;
 use tablestack_protocol::limits::{MAX_ID_BYTES, MAX_PARTITION_MESSAGE_BYTES};
 use tablestack_protocol::mail::Body;
 use tablestack_protocol::tasks::{NewTask, Spec, TaskState, Work};
@@ -27,6 +28,12 @@ const UNSIGNED: u64 = 0;
 const STEM_BYTES: usize = MAX_ID_BYTES - 22;
 /// Far more than it takes to find an id whose home is one given partition of a job.
 const ID_TRIES: u64 = 4096;
+/// About what a task's rows take on disk, beside what it was added with.
+const ROW_BYTES: u64 = 128;
+/// A smaller job is not what fills a disk.
+const LEAST_RUNAWAY_BYTES: u64 = 32 << 20;
+const RAN_AWAY: &str = "its job spawns more tasks than the stores' disks have room for; \
+                        if that is meant, make room and run `tablestack job retry`";
 
 /// The additions for each partition, in order, and each with its size.
 #[derive(Default)]
@@ -66,6 +73,31 @@ impl Part {
 }
 
 impl PartMut<'_> {
+    /// A task has spawned others. The job has *run away* if its tasks that are not done take more of a store's disk than is
+    /// left. It would soon stop all jobs, so its tasks fail from now on, until it is retried.
+    pub(crate) fn watch_for_runaway(&mut self, system: &System) {
+        let Some(left) = system.header().room.and_then(|room| room.disk_left) else { return };
+        let Progress { tasks, done, .. } = self.progress;
+        let undone = tasks.saturating_sub(done);
+        let bytes_here = undone * (ROW_BYTES + self.growth.added_bytes / tasks.max(1));
+        // Ids are hashed, so each of the job's partitions has about as many.
+        let map = system.map();
+        let replicas = self.growth.homes.iter().filter_map(|home| map.partitions.get(home));
+        let each = replicas.map(|it| it.replicas.len()).sum::<usize>().div_ceil(map.members().count().max(1));
+        if bytes_here.saturating_mul(each as u64) > left.max(LEAST_RUNAWAY_BYTES) {
+            self.growth.ran_away_in = Some(self.round);
+        }
+    }
+
+    /// Fails a task that has left its queue, if its job has run away. Returns whether it did.
+    pub(crate) fn fail_if_runaway(&mut self, txn: &mut Txn, number: TaskNumber) -> bool {
+        let has_run_away = self.growth.ran_away_in == Some(self.round);
+        if has_run_away {
+            self.give_up(txn, number, TaskState::Failed, Name::new_static(RAN_AWAY));
+        }
+        has_run_away
+    }
+
     /// Sends each of the additions to its home.
     pub(crate) fn send_additions(&mut self, txn: &mut Txn, additions: Additions<Content>) {
         let access = self.growth.access();
@@ -95,6 +127,9 @@ impl PartMut<'_> {
         self.reuses = reuses;
         self.growth.tally.received += 1;
         txn.spend(additions.tasks.len());
+        if txn.format().has::<15>() {
+            self.growth.added_bytes += additions.tasks.iter().map(|task| task.bytes() as u64).sum::<u64>();
+        }
         for (id, body) in additions.constants {
             self.keep(txn, Kept::Constant(id), body);
         }

@@ -31,6 +31,9 @@ impl PartMut<'_> {
         }
         let remote = self.send_mail(cx, number, effects.sends);
         if let Some(yields) = effects.yields {
+            if !yields.additions.tasks.is_empty() {
+                self.watch_for_runaway(cx.txn);
+            }
             self.send_additions(cx.txn, yields.additions);
         }
         remote > 0

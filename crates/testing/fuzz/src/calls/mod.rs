@@ -115,7 +115,8 @@ impl Cluster {
         let header = self.header(at, ticks);
         let term = header.term + u64::from(choices.one_in(50));
         let least = limits::MIN_ROOM_BYTES as u64;
-        let room = Room { now: least, assured: 2 * least, disk_is_short: term.is_multiple_of(2) };
+        let room =
+            Room { now: least, assured: 2 * least, disk_is_short: term.is_multiple_of(2), disk_left: None };
         let room = choices.one_in(30).then_some(room);
         self.partitions[at].run_entry(Header { term, room, held: choices.one_in(30), ..header });
     }

@@ -90,7 +90,12 @@ fn a_delta_in_many_parts_is_taken_whole() {
 #[test]
 fn followers_with_little_room_run_at_once_a_small_call_that_makes_many_rows() {
     let (mut cluster, mut words) = (cluster(), Vec::new());
-    cluster.replica_thread(B).set_room(Room { now: 8 << 20, assured: 8 << 20, disk_is_short: false });
+    cluster.replica_thread(B).set_room(Room {
+        now: 8 << 20,
+        assured: 8 << 20,
+        disk_is_short: false,
+        disk_left: None,
+    });
     keep_busy(&mut cluster, &mut words, 3.2, B);
     let ops = vec![FileOp::MakeDirectory { path: "/a".repeat(2000).parse().unwrap(), existing_ok: true }];
     let call = cluster.call(A, HOME, Transact { ops }, &[]);

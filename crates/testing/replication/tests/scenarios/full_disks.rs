@@ -94,7 +94,12 @@ fn stores_that_are_short_of_disk_keep_no_log_for_a_follower_whose_disk_hangs() {
 fn one_checkpoint_makes_a_follower_without_disk_level_with_a_busy_partition() {
     let mut cluster = Cluster::of(3);
     cluster.replica_thread(C).set_shortage(Some(short_of_disk(C)));
-    cluster.replica_thread(C).set_room(Room { now: 1 << 30, assured: 1 << 30, disk_is_short: true });
+    cluster.replica_thread(C).set_room(Room {
+        now: 1 << 30,
+        assured: 1 << 30,
+        disk_is_short: true,
+        disk_left: None,
+    });
     cluster.isolate(C);
     let work_for_a_second = |cluster: &mut Cluster| {
         let late = cluster.late_checkpoints.replace(Vec::new());

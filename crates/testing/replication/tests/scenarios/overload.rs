@@ -1,12 +1,15 @@
 //! A leader has more calls than it can run soon.
 
+use crate::assignments::idle_worker;
 use crate::client::session;
 use crate::cluster::{Cluster, seconds};
 use crate::{A, B, C, HOME};
 use std::collections::VecDeque;
+use tablestack_kernel::Os;
 use tablestack_protocol::cluster::OpenEpoch;
 use tablestack_protocol::exchange::{Exchange, Outcome, Report};
-use tablestack_protocol::{Epoch, NodeId, PartitionId, codec};
+use tablestack_protocol::tasks::{CancelTask, NewTask, Spec, Submit};
+use tablestack_protocol::{Epoch, JobId, NodeId, PartitionId, TaskRef, codec};
 use tablestack_replica::{Config, PeerMessage};
 
 /// One [bulky] call fills an entry, and a store applies such an entry in every other step.
@@ -114,4 +117,37 @@ fn leadership_leaves_a_store_whose_entries_are_slow_to_leave_it() {
         }
         cluster.step();
     }
+}
+
+#[test]
+fn a_heartbeat_passes_the_skipping_of_many_tasks_however_many_ticks_are_in_flight() {
+    const TASKS: u32 = 150_000;
+    let (mut cluster, job) = (idle_worker(), JobId(1));
+    for chunk in 0..TASKS / 1_000 {
+        let numbers = chunk * 1_000..(chunk + 1) * 1_000;
+        let spec = Spec { after: 1, ..Spec::default() };
+        let task =
+            |number: u32| NewTask { number, id: number.to_string().into(), slots: 1, spec: spec.clone() };
+        let edges =
+            numbers.clone().filter(|&it| it > 0).map(|number| (0, TaskRef { partition: HOME, number }));
+        let (edges, tasks) = (edges.collect(), numbers.map(task).collect());
+        let submit = cluster.call(A, HOME, Submit { job, reuses: false, chunk, tasks, edges }, &[]);
+        cluster.answer(submit).unwrap();
+    }
+    let skipped =
+        |cluster: &Cluster| cluster.database(A, HOME).1.tables::<Os>().scheduler.parts[&job].progress.skipped;
+    let cancel = cluster.call(A, HOME, CancelTask { job, task: 0 }, &[]);
+    cluster.answer(cancel).unwrap();
+    cluster.delays.extend([(B, A), (C, A)]);
+    cluster.run(seconds(0.5));
+    let heartbeat = cluster.call_in_no_hurry(A, HOME, heartbeat());
+    cluster.run(seconds(0.15));
+    cluster.heal();
+    while !cluster.answers.contains_key(&heartbeat) {
+        let before = skipped(&cluster);
+        cluster.step();
+        assert!(skipped(&cluster) - before <= 8 << 10, "one poll has run several heavy entries");
+    }
+    assert!(skipped(&cluster) < 20_000, "{}", skipped(&cluster));
+    cluster.run_until(|cluster| skipped(cluster) == u64::from(TASKS - 1));
 }

@@ -27,7 +27,12 @@ fn a_shortage_of_disk_packs_nothing_and_hides_none_of_memory() {
 fn packed_tables_warm_up_under_large_entries_if_there_is_room() {
     let unpacked_by_the_third_entry = |room| {
         let mut cluster = Cluster::with(1, Config { entry_growth_bytes: 4 << 20, ..Config::default() });
-        cluster.replica_thread(A).set_room(Room { now: room, assured: room, disk_is_short: false });
+        cluster.replica_thread(A).set_room(Room {
+            now: room,
+            assured: room,
+            disk_is_short: false,
+            disk_left: None,
+        });
         let make = |cluster: &mut Cluster, names: &mut dyn Iterator<Item = (u32, u32)>| {
             let calls = Vec::from_iter(names.map(|(number, round)| {
                 let path = format!("/{number:06}-{round}-{}", "x".repeat(200)).parse().unwrap();
@@ -54,4 +59,32 @@ fn packed_tables_warm_up_under_large_entries_if_there_is_room() {
     };
     assert!(unpacked_by_the_third_entry(8 << 20) > SWELLING_BYTES);
     assert_eq!(unpacked_by_the_third_entry(8 << 30), 0);
+}
+
+#[test]
+fn entries_get_shorter_while_their_rows_must_be_unpacked() {
+    let mut cluster = Cluster::of(1);
+    let ask = |cluster: &mut Cluster, name: String| {
+        let ops = vec![FileOp::MakeDirectory { path: name.parse().unwrap(), existing_ok: false }];
+        cluster.call(A, HOME, Transact { ops }, &[])
+    };
+    for thousand in 0..60 {
+        let names = (0..1_000).map(|number| format!("/{:06}-{}", thousand * 1_000 + number, "x".repeat(200)));
+        let calls = Vec::from_iter(names.map(|name| ask(&mut cluster, name)));
+        calls.into_iter().for_each(|call| drop(cluster.answer(call).unwrap()));
+    }
+    cluster.replica_thread(A).set_shortage(Some(Shortage { of: Resource::Memory, ..short_of_disk(A) }));
+    cluster.run(seconds(3.0));
+    cluster.replica_thread(A).set_shortage(None);
+    let most_in_a_poll = [1, 2].map(|round| {
+        let names = (0..1_000).map(|number| format!("/{:06}-{round}", 60 * number));
+        let calls = Vec::from_iter(names.map(|name| ask(&mut cluster, name)));
+        let mut most = 0;
+        while !calls.iter().all(|call| cluster.answers.contains_key(call)) {
+            most = most.max(weigh_unpacking(|| cluster.step()).1);
+        }
+        most
+    });
+    assert!(most_in_a_poll[0] > 4 * SWELLING_BYTES, "{most_in_a_poll:?}");
+    assert!(most_in_a_poll[1] < 2 * SWELLING_BYTES, "{most_in_a_poll:?}");
 }

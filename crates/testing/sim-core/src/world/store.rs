@@ -243,7 +243,7 @@ impl Store {
             let of_memory = shortage.map(|it| Shortage { of: Resource::Memory, ..it });
             incarnation.replica_thread.set_shortage(shortage.into_iter().chain(of_memory));
             let disk_is_short = shortage.is_some_and(Shortage::is_of_disk);
-            let ample = Room { now: 1 << 40, assured: 1 << 40, disk_is_short };
+            let ample = Room { now: 1 << 40, assured: 1 << 40, disk_is_short, disk_left: None };
             incarnation.replica_thread.set_room(self.room.unwrap_or(ample));
             let map = incarnation.replica_thread.map().clone();
             let declined =

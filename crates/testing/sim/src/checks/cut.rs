@@ -3,6 +3,7 @@
 //! Every name and message is in exactly one place, be that a table, a loan or a batch; directories form a tree; and no
 //! worker has lent more than it has.
 
+use super::row_sizes::check_row_sizes;
 use crate::promise::SNAPSHOT;
 use crate::sim::os;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,7 @@ pub fn check_cut(cut: &Cut) {
     let in_flight: Vec<_> = cut.in_flight().collect();
     check_capacity(&cut.snapshots);
     check_amounts(&cut.snapshots);
+    cut.snapshots.iter().for_each(|snapshot| check_row_sizes(snapshot));
     check_mail(cut);
     check_loans(&cut.snapshots, &in_flight);
     check_trails(&cut.snapshots, &in_flight);

@@ -7,6 +7,7 @@ mod leases;
 mod losses;
 mod plenty;
 mod reserves;
+mod row_sizes;
 mod stall;
 mod strangers;
 

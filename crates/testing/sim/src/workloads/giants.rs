@@ -20,8 +20,9 @@ use tablestack_sim_core::chance::pick;
 use tablestack_sim_core::record::{count, ensure};
 
 /// What the stores let an attempt stage. All other workloads need less.
-pub const ROOM: Room = Room { now: 4 << 20, assured: 2 << 20, disk_is_short: false };
+pub const ROOM: Room = Room { now: 4 << 20, assured: 2 << 20, disk_is_short: false, disk_left: None };
 const PATH_BYTES: usize = 4000;
+const THRONG: u64 = 2_500;
 
 pub async fn run(sim: &Arc<Sim>) {
     if !sim.scenario.giants {
@@ -30,9 +31,10 @@ pub async fn run(sim: &Arc<Sim>) {
     let mut user = User::arrive(sim).await;
     for serial in (0..).take_while(|_| sim.is_stormy()) {
         let name = format!("giant-{serial}");
-        match user.random.random_range(0..3) {
+        match user.random.random_range(0..4) {
             0 => user.verify(&name, &long_lines(format!("/{name}"))).await,
             1 => user.run_away(&name).await,
+            2 => user.throng(&name).await,
             _ => user.fan_out(&name).await,
         }
     }
@@ -81,6 +83,18 @@ impl User<'_> {
             found == (runaways, 1) && job.progress.messages == 0,
             "{name} ended {failed:?}"
         );
+        self.tidy(&job, &script).await;
+    }
+
+    /// More tasks than fit in its row come after one that fails, and all must be skipped.
+    async fn throng(&mut self, name: &str) {
+        count("job: had a throng");
+        let first = json!({"id": "first", "sim": {"reads": [format!("/{name}/missing")]}});
+        let later = |number| json!({"id": format!("{number}"), "group": format!("{}", number % 7), "after": ["first"], "sim": {}});
+        let script = Script::new(format!("/{name}"), [first].into_iter().chain((0..THRONG).map(later)));
+        let job = self.run_to_end(name, &script).await;
+        let ended = (job.progress.failed, job.progress.skipped);
+        ensure!(RIGHT_RESULTS, ended == (1, THRONG), "{name} ended as {job:?}");
         self.tidy(&job, &script).await;
     }
 

@@ -192,8 +192,12 @@ impl<'a, 'p> Plan<'a, 'p> {
             let lists = self.trails.lists;
             // A task that looks ahead for its inputs has seen none of them yet. Indexing all its trails each time would take
             // quadratic time, so it goes by the newest, which come first.
-            if self.writer.is_none() && self.system.format().has::<14>() {
+            // So does a commit that has lost its trails, whose new ones gather in its parked row, newest last.
+            if self.writer.is_none() && self.system.format().has::<14>() || self.system.format().has::<15>() {
                 self.trails.lists[0] = &lists[0][..lists[0].len().min(MISSES_AT_ONCE)];
+            }
+            if self.system.format().has::<15>() {
+                self.trails.lists[1] = &lists[1][lists[1].len().saturating_sub(MISSES_AT_ONCE)..];
             }
             give(&mut self);
             if self.missing.count() > 0 {

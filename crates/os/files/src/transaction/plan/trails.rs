@@ -20,10 +20,11 @@ impl<'a> Plan<'a, '_> {
         }
         let steps = self.trails.steps.get_or_insert_with(|| {
             let trails = || self.trails.lists.into_iter().flatten();
-            let mut steps = HashTable::with_capacity(trails().map(|trail| trail.inodes.len() + 1).sum());
-            for step in
-                trails().filter(|trail| !self.files.names.has_expired(trail.serial)).flat_map(Trail::steps)
-            {
+            let live = || trails().filter(|trail| !self.files.names.has_expired(trail.serial));
+            // Many trails share most of their directories.
+            let most = live().map(|trail| trail.inodes.len() + 1).sum::<usize>();
+            let mut steps = HashTable::with_capacity(most.min(live().count() + TRAIL_NAMES));
+            for step in live().flat_map(Trail::steps) {
                 let is_same = |other: &Step| other.directory == step.directory && other.name == step.name;
                 let latest = steps.entry(hash(&step), is_same, hash).or_insert(step).into_mut();
                 if latest.serial < step.serial {
