@@ -55,6 +55,8 @@ pub(crate) struct Context {
     pub evict_after: Duration,
     /// How much the store has [room](crate::room) to stage, if its memory has a limit.
     pub room: Option<Room>,
+    /// How many replicas the store had when that last changed.
+    pub replicas_held: usize,
     /// The numbers of the last write that was asked for, and of the last that is durable.
     pub last_write: u64,
     pub written: u64,
@@ -110,6 +112,7 @@ impl Context {
             memory_shortage: None,
             evict_after: Duration::MAX,
             room: None,
+            replicas_held: 0,
             last_write: 0,
             written: 0,
             leaders: BTreeMap::new(),
@@ -147,6 +150,17 @@ impl Context {
 
     pub fn hear(&mut self, stamp: Stamp) {
         self.clock.hear(stamp, self.now);
+    }
+
+    /// Whether the store has used most of its memory limit.
+    pub fn is_memory_tight(&self) -> bool {
+        self.room.is_some_and(|room| room.now / 2 < room.assured)
+    }
+
+    /// All the store's replicas together keep no more entries in memory than one large transaction is assured of.
+    pub fn tail_bytes(&self) -> usize {
+        let share = self.room.map_or(u64::MAX, |room| room.assured / self.replicas_held.max(1) as u64);
+        share.min(self.config.tail_bytes as u64) as usize
     }
 
     pub fn since(&self, then: Duration) -> Duration {

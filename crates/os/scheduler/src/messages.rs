@@ -57,6 +57,8 @@ pub enum SchedulerMessage {
     Tell(Telling),
     /// Like `Satisfied` or `SatisfiedWithSeal`, from a task that was done in an earlier entry.
     SatisfiedAt { job: JobId, task: TaskNumber, seal: Option<Seal>, at: Time },
+    /// A chore: to doom the receivers of a task that was given up in this round, and the first `followers` in its row.
+    Doom { job: JobId, number: TaskNumber, round: u32, followers: u32 },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -178,6 +178,13 @@ impl Handle<Scheduler> for SchedulerMessage {
             Self::Tell(telling) => {
                 scheduler.if_it_may_go_on(telling.job, |part| _ = part.continue_telling(cx.txn, telling))
             }
+            Self::Doom { job, number, round, followers } => scheduler.if_it_may_go_on(job, |part| {
+                // If a retry has begun, they would ignore the news.
+                if part.round == round {
+                    let doomed = part.doom_dependants(cx.txn, number, followers as usize);
+                    cx.txn.spend(doomed);
+                }
+            }),
             Self::Offer { job, task, earlier, version } => scheduler.if_it_may_go_on(job, |part| {
                 if part.tasks.edit(task).pending().is_some() {
                     part.growth.offers.insert((task, version), earlier);

@@ -76,7 +76,7 @@ impl Replica {
         let written = self.raft.raft_log.persisted;
         let evictable =
             self.applied().max(written.saturating_sub(2 * cx.config.entries_in_flight)).min(written);
-        self.raft.mut_store().evict(unneeded, evictable, cx.config.tail_bytes);
+        self.raft.mut_store().evict(unneeded, evictable, cx.tail_bytes());
         unpacked
     }
 

@@ -3,6 +3,9 @@
 //! Each replica [sweeps](Sweep) over its tables now and then, between other work. A sweep evicts the saved rows that have
 //! gone unused for a time, which the store shortens as its memory fills. In a shortage of memory a sweep evicts all saved
 //! rows, and packs the others. The next entries unpack them again, which makes a busy replica many times slower.
+//!
+//! Work that is left over from entry to entry passes over millions of rows, and would fill the memory within a second. It needs
+//! each only once. So while memory is tight, a sweep packs behind it, and others' writes are not refused for a shortage.
 
 use super::Replica;
 use crate::context::Context;
@@ -17,6 +20,8 @@ const LONGEST_REST: Duration = Duration::from_secs(10);
 const REST: Duration = Duration::from_secs(1);
 /// About how much memory a byte of the log takes, once it has become rows.
 const ROW_BYTES_PER_LOGGED: u64 = 8;
+/// Rows may weigh so many times as much once that work has changed them.
+const GROWTH_OF_ROWS: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Packing {
@@ -51,16 +56,18 @@ impl Replica {
         packing.unpacked += unpacked as u64;
         let grown = packing.unpacked + (logged - packing.logged) * ROW_BYTES_PER_LOGGED;
         let rested = cx.since(packing.ended_at);
-        if cx.memory_shortage.is_some() {
+        let is_passing_over = cx.is_memory_tight() && self.database.has_chores();
+        if is_passing_over && packing.unpacked >= STEP_BYTES as u64 {
+            packing.sweep.get_or_insert_default();
+        } else if cx.memory_shortage.is_some() {
             if rested > REST || grown >= STEP_BYTES as u64 {
                 packing.sweep.get_or_insert_default();
             }
         } else if cx.beat && rested >= (cx.evict_after / 2).min(LONGEST_REST).max(cx.config.eviction_rest) {
             packing.sweep.get_or_insert_with(|| Sweep::evicting(cx.evict_after, rested));
         }
-        if let Some(ended) =
-            packing.sweep.take_if(|sweep| sweep.step(&mut self.database, STEP_BYTES + unpacked))
-        {
+        let step = STEP_BYTES + unpacked * if is_passing_over { GROWTH_OF_ROWS } else { 1 };
+        if let Some(ended) = packing.sweep.take_if(|sweep| sweep.step(&mut self.database, step)) {
             let evictable_bytes = ended.evictable_bytes();
             *packing = Packing { sweep: None, ended_at: cx.now, logged, unpacked: 0, evictable_bytes };
         }

@@ -305,6 +305,7 @@ impl ReplicaThread {
     /// Says how much one large transaction may stage on this store.
     pub fn set_room(&mut self, room: Room) {
         self.cx.room = Some(room);
+        self.cx.replicas_held = self.cx.map.held_by(self.cx.node).count();
     }
 
     /// A store that is starved gives its leaderships to stores that are far less crowded.

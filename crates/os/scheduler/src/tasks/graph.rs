@@ -13,6 +13,9 @@ use tablestack_protocol::{Name, TaskNumber, TaskRef, Time};
 
 /// How many further followers are told of a task's end in one step.
 const FOLLOWERS_A_STEP: u32 = 4096;
+/// A task with more followers dooms them in a chore. So a wide graph is skipped depth first, and its millions of messages
+/// never stand in a queue, ahead of other jobs' few.
+const DOOMED_AT_ONCE: usize = 64;
 
 impl PartMut<'_> {
     /// Saves a task's row, unless it has one or some of its sections have yet to come.
@@ -134,13 +137,27 @@ impl PartMut<'_> {
         let task = self.tasks.edit(number);
         task.state = state;
         task.finished_at = txn.now();
-        let mut dependants: Vec<_> = task.pending().into_iter().flat_map(Pending::dependants).collect();
+        let followers = task.pending().map_or(0, |pending| pending.followers.len());
+        if followers > DOOMED_AT_ONCE && txn.format().has::<15>() {
+            txn.put_off(&SchedulerMessage::Doom { job, number, round, followers: followers as u32 });
+        } else {
+            self.doom_dependants(txn, number, followers);
+        }
+        self.begin_telling(txn, number, Some(round));
+    }
+
+    /// Returns how many tasks it has told: the first `followers` in the row, and the receivers.
+    pub(crate) fn doom_dependants(&self, txn: &mut Txn, number: TaskNumber, followers: usize) -> usize {
+        let Some((task, pending)) = self.unfinished(number) else { return 0 };
+        let mut dependants =
+            Vec::from_iter(pending.followers.iter().take(followers).chain(&pending.spec.receivers));
         dependants.dedup();
-        for later in dependants {
+        let (job, round) = (self.job, self.round);
+        for later in &dependants {
             let doomed = SchedulerMessage::Doomed { job, task: later.number, round, cause: task.culprit() };
             txn.send(later.partition, &doomed);
         }
-        self.begin_telling(txn, number, Some(round));
+        dependants.len()
     }
 
     /// Begins to tell a task's further followers that it is done, or has been `given_up_in` a round. Any that come later
