@@ -41,7 +41,9 @@ impl Files {
             FileMessage::Offer(key, readers) => self.offer(txn, key, &readers),
 
             FileMessage::Walk(walk) => self.on_walk(txn, walk),
-            FileMessage::Walked { timestamp, trail, is_whole } => self.on_walked(timestamp, trail, is_whole),
+            FileMessage::Walked { timestamp, trail, is_whole } => {
+                self.on_walked(txn, timestamp, trail, is_whole)
+            }
             FileMessage::Revoke(inode) => self.names.revoke(inode),
             FileMessage::Expire { last_walk, is_overdue } => self.on_expire(txn, from, last_walk, is_overdue),
             FileMessage::Expired { last_walk } => self.on_expired(txn, from, last_walk),

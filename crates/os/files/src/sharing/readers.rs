@@ -11,7 +11,7 @@
 //!   longer walks again as it commits.
 
 use crate::messages::FileMessage;
-use crate::tables::{Files, Generation, Key, Lent};
+use crate::tables::{Files, Generation, Key, LINGER_TICKS, Lent};
 use smallvec::SmallVec;
 use tablestack_engine::{System, Txn};
 use tablestack_protocol::files::Node;
@@ -80,7 +80,8 @@ impl Files {
                 }
             }
         }
-        let lapsed = self.long_walkers.iter().filter(|(_, walker)| walker.until_tick <= txn.ticks());
+        let lapsed =
+            self.long_walkers.iter().filter(|(_, walker)| walker.heard_at + LINGER_TICKS <= txn.ticks());
         for timestamp in Vec::from_iter(lapsed.map(|row| row.0)) {
             self.long_walkers.remove(&timestamp);
         }

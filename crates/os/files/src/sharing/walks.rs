@@ -167,10 +167,11 @@ impl Files {
     }
 
     /// The answer is late if its transaction has stopped waiting.
-    pub(super) fn on_walked(&mut self, timestamp: TxnTimestamp, trail: Trail, is_whole: bool) {
+    pub(super) fn on_walked(&mut self, txn: &Txn, timestamp: TxnTimestamp, trail: Trail, is_whole: bool) {
         let Some(parked) = self.parked.get_mut(&timestamp).filter(|parked| parked.looking > 0) else {
             return;
         };
+        self.long_walkers.get_mut(&timestamp).into_iter().for_each(|walker| walker.heard_at = txn.ticks());
         parked.has_gaps |= !is_whole || self.names.has_expired(trail.serial);
         parked.trails.reserve_exact(parked.looking as usize);
         parked.trails.push(trail);

@@ -18,7 +18,7 @@ pub(crate) use path_cache::{PathCache, ReadSet};
 pub(crate) use trails::{Generation, TRAIL_NAMES};
 pub use trails::{Readers, Step, Trail};
 pub use waiting::{Asker, Intent, IntentState, LockRequest, Parked, Purpose, Temporary, Woken};
-pub(crate) use waiting::{LongWalker, ParkedCalls};
+pub(crate) use waiting::{LINGER_TICKS, LongWalker, ParkedCalls};
 
 use recent::Recent;
 use std::sync::Arc;
@@ -90,7 +90,7 @@ pub struct Files {
     /// Until this tick, a very large transaction keeps the partition's walks from expiring.
     #[since(12)]
     pub(crate) walks_kept_until: u64,
-    /// The very large transactions that have parked lately. Each keeps its walks from expiring, however old they are.
+    /// The very large transactions that have got further lately. Each keeps its walks from expiring, however old they are.
     #[since(15)]
     #[table(key(..))]
     pub(crate) long_walkers: Tree<TxnTimestamp, LongWalker>,

@@ -61,12 +61,15 @@ impl Parked {
     }
 }
 
+/// How much longer a very large transaction's loans and trails stay. They can be recalled like any other.
+pub(crate) const LINGER_TICKS: u64 = 200;
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]
 pub struct LongWalker {
     /// The serial number of the first walk that it keeps.
     pub(crate) first_walk: u64,
-    /// The tick until which it does so, unless it parks again.
-    pub(crate) until_tick: u64,
+    /// The tick at which it last parked, or a walk of its came back.
+    pub(crate) heard_at: u64,
 }
 
 /// A commit's hold on one name whose home is elsewhere.

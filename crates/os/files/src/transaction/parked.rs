@@ -13,8 +13,8 @@
 use crate::messages::FileMessage;
 use crate::sharing::{Way, release};
 use crate::tables::{
-    Asker, Files, Intent, Key, LockRequest, LongWalker, Need, Parked, Purpose, TxnTimestamp, Woken,
-    take_distinct,
+    Asker, Files, Intent, Key, LINGER_TICKS, LockRequest, LongWalker, Need, Parked, Purpose, TxnTimestamp,
+    Woken, take_distinct,
 };
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
@@ -28,8 +28,6 @@ pub(super) const MAX_INTENTS: usize = 64;
 /// The loans of a transaction with this many lock requests linger, since it may take longer than an idle loan lasts.
 /// So do the trails of this many walks.
 const LINGERING_FROM_LOCK_REQUESTS: usize = 1 << 10;
-/// How much longer they stay. They can be recalled like any other.
-const LINGER_TICKS: u64 = 200;
 
 /// The rows that a transaction needs. It may need more once it has seen them.
 #[derive(Default)]
@@ -108,15 +106,14 @@ impl Files {
             }
         }
         parked.rounds += u8::from(parked.looking > 0 && !is_ahead);
-        let (is_large, until_tick) =
-            (parked.looking as usize >= LINGERING_FROM_LOCK_REQUESTS, txn.ticks() + LINGER_TICKS);
+        let (is_large, heard_at) = (parked.looking as usize >= LINGERING_FROM_LOCK_REQUESTS, txn.ticks());
         if is_large {
-            self.walks_kept_until = until_tick;
+            self.walks_kept_until = heard_at + LINGER_TICKS;
         }
-        if is_large && txn.format().has::<15>() || self.long_walkers.contains(&timestamp) {
-            let walker =
-                self.long_walkers.get_or_insert_with(&timestamp, || LongWalker { first_walk, until_tick });
-            walker.until_tick = until_tick;
+        if let Some(walker) = self.long_walkers.get_mut(&timestamp) {
+            walker.heard_at = heard_at;
+        } else if is_large && txn.format().has::<15>() {
+            self.long_walkers.insert(timestamp, LongWalker { first_walk, heard_at });
         }
         let may_prepare = !parked.borrows_all && changed.len() < MAX_INTENTS && unseen_from == 0 && !is_ahead;
         if may_prepare && let Some(intents) = self.prepare(txn, timestamp, &changed, &rows) {

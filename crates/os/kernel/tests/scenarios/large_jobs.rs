@@ -63,7 +63,8 @@ fn behind_one_task(outcome: Option<Outcome>) -> Scenario {
     let lease = worker.leases(&scenario).remove(0);
     pass(&mut scenario, HERE, 0, false);
     worker.report(&mut scenario, &lease, 0, Effects::default(), outcome);
-    (0..20).for_each(|_| pass(&mut scenario, HERE, 0, false));
+    (0..30).for_each(|_| pass(&mut scenario, HERE, 0, false));
+    assert!(!scenario.databases[HERE].has_chores());
     scenario
 }
 
@@ -79,6 +80,24 @@ fn each_of_many_followers_hears_once_that_its_task_is_done_and_when() {
 #[test]
 fn each_of_many_followers_is_skipped_when_its_task_fails() {
     let scenario = behind_one_task(Some(Outcome::Failed { error: "no".into(), blame: Blame::Task }));
+    assert_eq!(count(&scenario, TaskState::Skipped), MANY);
+}
+
+#[test]
+fn a_wide_graph_is_skipped_without_a_queue_of_messages() {
+    let mut scenario = begun();
+    let mut tasks = vec![task(0, Spec::default())];
+    tasks.extend((1..=MANY).map(|number| task(number, Spec { after: 1, ..Spec::default() })));
+    let earlier = |number| if number % 500 == 1 { 0 } else { number - (number - 1) % 500 };
+    submit(&mut scenario, 0, tasks, (1..=MANY).map(|number| (earlier(number), at(HERE, number))).collect());
+    let worker = Puppet::hire(&mut scenario, HERE, 1);
+    let (lease, failed) =
+        (worker.leases(&scenario).remove(0), Outcome::Failed { error: "no".into(), blame: Blame::Task });
+    worker.report(&mut scenario, &lease, 0, Effects::default(), Some(failed));
+    while scenario.databases[HERE].has_chores() {
+        assert!(!scenario.databases[HERE].has_backlog());
+        pass(&mut scenario, HERE, 0, false);
+    }
     assert_eq!(count(&scenario, TaskState::Skipped), MANY);
 }
 

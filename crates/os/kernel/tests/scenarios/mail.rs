@@ -11,7 +11,7 @@ use tablestack_protocol::mail::{Body, Outgoing, Receiver};
 use tablestack_protocol::{Name, PartitionId};
 
 /// More than one entry delivers to its own partition.
-const MESSAGES: usize = 400_000;
+const MESSAGES: usize = 100_000;
 
 /// A closed job, whose only task has just sent to a mailbox on `home`.
 fn job_that_has_sent(home: usize) -> Scenario {

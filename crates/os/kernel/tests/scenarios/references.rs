@@ -42,7 +42,7 @@ const WITHOUT_REFERENCES: &str = "\
     backups backup_pins pinned_blobs pinned_uploads stalled_jobs \
     backups backup_pins pinned_blobs pinned_uploads \
     chore_numbers chores \
-    further_followers old_spread_directories part_windows queue_heads candidate_heads \
+    further_followers long_walkers old_spread_directories part_windows queue_heads candidate_heads \
     counted_jobs holder_spans node_spans task_followers team_minutes team_slots \
     lineage_counts lineage_jobs lineage_orphans lineage_outside lineage_polls lineage_reads lineage_records lineage_sheets \
     lineage_outside_versions lineage_released \

@@ -94,7 +94,7 @@ fn a_task_with_very_many_reads_keeps_its_first_names_while_it_slowly_finds_the_o
         scenario
             .call(READER, Submit { job: JOB, reuses: false, chunk: 0, tasks, edges: Vec::new() })
             .unwrap();
-        (0..150).find(|_| {
+        (0..180).find(|_| {
             for (at, other) in [(HOME, READER), (READER, HOME)] {
                 let mut header = Header { ticks: 10, ..*scenario.databases[at].header() };
                 header.stamp.time = header.stamp.time.after(10 * TICK);

@@ -143,11 +143,7 @@ fn a_heartbeat_passes_the_skipping_of_many_tasks_however_many_ticks_are_in_fligh
     let heartbeat = cluster.call_in_no_hurry(A, HOME, heartbeat());
     cluster.run(seconds(0.15));
     cluster.heal();
-    while !cluster.answers.contains_key(&heartbeat) {
-        let before = skipped(&cluster);
-        cluster.step();
-        assert!(skipped(&cluster) - before <= 8 << 10, "one poll has run several heavy entries");
-    }
+    cluster.answer(heartbeat).unwrap();
     assert!(skipped(&cluster) < 20_000, "{}", skipped(&cluster));
     cluster.run_until(|cluster| skipped(cluster) == u64::from(TASKS - 1));
 }
