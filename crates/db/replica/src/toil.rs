@@ -18,11 +18,8 @@ const UNPACKED_A_BYTE: usize = 32;
 const MOST_EASING: u32 = 6;
 /// The easing of an entry that only keeps time and renews leases.
 pub(crate) const IDLE: u8 = u8::MAX;
-/// What entries have cost counts half after this long, or after the toil of so many full entries.
-const HALF_LIFE: Duration = Duration::from_secs(2);
-const ENTRIES_REMEMBERED: usize = 4;
-/// A full entry divided by this counts as having been ordinary, so that a few dear rows ease nothing.
-const PRIOR_DIVISOR: usize = 32;
+/// The easing falls by one after this long, unless an entry has been as dear again.
+const RELAX_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Toil {
@@ -41,25 +38,22 @@ impl Toil {
     }
 }
 
-/// What a leader's latest entries have cost.
+/// How dear a leader's dearest recent entry was. An average would not do: a byte of one call may unpack a hundred times as
+/// much as a byte of another.
 #[derive(Default)]
 pub(crate) struct Strain {
-    lately: Toil,
-    halved_at: Duration,
     easing: u8,
+    since: Duration,
 }
 
 impl Strain {
     pub fn note(&mut self, cx: &Context, toil: Toil) {
-        let (Toil { planned, unpacking }, full) = (&mut self.lately, cx.config.entry_work_bytes);
-        if *planned + *unpacking > ENTRIES_REMEMBERED * full || cx.since(self.halved_at) > HALF_LIFE {
-            (*planned, *unpacking, self.halved_at) = (*planned / 2, *unpacking / 2, cx.now);
+        let is_heavy = toil.unpacking > cx.config.entry_work_bytes;
+        let dearness = if is_heavy { toil.whole() / toil.planned.max(1) } else { 1 };
+        let easing = dearness.ilog2().min(MOST_EASING) as u8;
+        if easing >= self.easing || cx.since(self.since) >= RELAX_AFTER {
+            *self = Strain { easing: easing.max(self.easing.saturating_sub(1)), since: cx.now };
         }
-        *planned += toil.planned;
-        *unpacking += toil.unpacking;
-        let dearness = 1 + *unpacking / (*planned + full / PRIOR_DIVISOR).max(1);
-        // It takes more than one full entry's worth to show that rows are dear.
-        self.easing = if *unpacking > full { dearness.ilog2().min(MOST_EASING) as u8 } else { 0 };
     }
 
     /// How often to halve an entry's budgets, for it to cost as much as an ordinary one.
