@@ -24,9 +24,19 @@ pub fn uncovered(blocks: &[Span], occupied: &[Range<u32>]) -> Vec<Range<u32>> {
 }
 
 /// The pages of an open volume's freed blocks that still take room. There each block has its last page to itself.
+/// Neighbours are joined, since a disk may be told of each range.
 pub fn under(freed: &[Span], occupied: &[Range<u32>]) -> Vec<Range<u32>> {
     let pages = freed.iter().map(|&span| whole_pages(span.offset..end_of_page(range_of(span).end)));
-    pages.filter(|pages| touches(occupied, pages)).collect()
+    let mut pages = Vec::from_iter(pages.filter(|pages| touches(occupied, pages)));
+    pages.sort_by_key(|pages| pages.start);
+    pages.dedup_by(|next, joined| {
+        let is_neighbour = next.start == joined.end;
+        if is_neighbour {
+            joined.end = next.end;
+        }
+        is_neighbour
+    });
+    pages
 }
 
 /// Whether a block is surely missing. A file system that compresses keeps zeros as holes, so a block that is only
@@ -79,6 +89,8 @@ mod tests {
     fn a_freed_block_gives_back_its_last_page_once() {
         assert_eq!(under(&[span(0, 1), span(8192, 4097)], &[0..20_000]), [0..4096, 8192..16_384]);
         assert_eq!(under(&[span(0, 1)], &[4096..8192]), []);
+        let freed = [span(4096, 5000), span(0, 1), span(16_384, 1), span(20_480, 1)];
+        assert_eq!(under(&freed, &[0..30_000]), [0..12_288, 16_384..24_576]);
     }
 
     #[test]

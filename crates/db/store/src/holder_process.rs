@@ -11,7 +11,7 @@ use crate::error::{At, Result, StoreError};
 use crate::holder::{RETRY, connect, explain, seat};
 use crate::membership::patiently;
 use crate::node::{Holding, Maps};
-use crate::process::{end_on_panic, end_sockets, listen, socket_threads};
+use crate::process::{end_on_panic, end_sockets, listen, socket_threads, with_sockets};
 use crate::sockets;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
@@ -25,12 +25,15 @@ use tablestack_wire::cluster::{ClusterMap, GetMap};
 use tablestack_wire::holders::{HolderRefusal, Identity};
 use tablestack_wire::{Name, PartitionId};
 use tokio::net::TcpListener;
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
 const REMOVED: &str = "removed";
 /// One thread encrypts about a gigabyte a second.
 const MOST_THREADS: usize = 4;
+/// Threads that are mostly idle spend more on waking each other than on their work. See `journal/holder-cost.md`.
+const CORES_A_THREAD: usize = 4;
 
 /// What an operator decides about a holder.
 #[derive(Clone, Debug)]
@@ -77,8 +80,11 @@ pub fn serve_holder(settings: HolderSettings) -> Result<()> {
     if !folder.is_unused() {
         return Err(StoreError::ForeignFolder { path: settings.data, owner: "a store".into() });
     }
-    let runtime =
-        socket_threads(std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS))?;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let runtime = match cores / CORES_A_THREAD {
+        0 | 1 => with_sockets(&mut Builder::new_current_thread())?,
+        threads => socket_threads(threads.min(MOST_THREADS))?,
+    };
     let mut terminate =
         runtime.block_on(async { signal(SignalKind::terminate()) }).map_err(StoreError::NoSignals)?;
     let address = settings.listen.as_ref().unwrap_or(&settings.address);

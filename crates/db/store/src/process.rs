@@ -144,12 +144,11 @@ fn address(settings: &Settings, map: &ClusterMap) -> Result<String> {
 }
 
 pub fn socket_threads(count: usize) -> Result<Runtime> {
-    let mut builder = runtime::Builder::new_multi_thread();
-    builder
-        .worker_threads(count)
-        .max_blocking_threads(64)
-        .thread_name("sockets")
-        .on_thread_park(tidy::if_due);
+    with_sockets(runtime::Builder::new_multi_thread().worker_threads(count))
+}
+
+pub fn with_sockets(builder: &mut runtime::Builder) -> Result<Runtime> {
+    builder.max_blocking_threads(64).thread_name("sockets").on_thread_park(tidy::if_due);
     builder.enable_all().build().map_err(StoreError::NoThread)
 }
 

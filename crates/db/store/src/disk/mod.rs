@@ -18,7 +18,7 @@
 //! - `segments` and `shared_blobs` are files of blobs.
 //! - `blob_log` has the blobs. `runs` reads and checks them, `unverified` says which are unchecked or missing, and
 //!   `live_spans` which must stay.
-//! - `volumes` has the blocks of large files.
+//! - `volumes` has the blocks of large files. `direct` and `ring` carry them to the disk and back.
 //! - `packs` and `checkpoints` have the tables.
 //! - `log` has the entries. `old_logs` converts format 11's, through `serial`, `copied`, `read_only` and the `engine_*`.
 //! - `formats` finds what this release cannot open, and `folder` names the files.
@@ -30,6 +30,7 @@ mod bad_pages;
 mod blob_log;
 mod checkpoints;
 mod copied;
+mod direct;
 mod engine_files;
 mod engine_flaws;
 mod engine_records;
@@ -43,6 +44,7 @@ mod old_logs;
 mod packs;
 mod read_only;
 mod recovery;
+mod ring;
 mod runs;
 mod segments;
 mod serial;

@@ -4,28 +4,31 @@
 //! costs more than writing it, and most copies are never read. A direct read also sees what the disk really has.
 
 use super::bad_pages;
+use super::direct::{Reading, Writing};
 use super::listing::list;
 use crate::error::{At, Result, is_unreadable};
 use bytes::Bytes;
+use lru::LruCache;
+use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, OFlags, SeekFrom};
 use rustix::io::Errno;
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, ErrorKind, IoSlice};
+use std::fs::{self, File, Metadata, OpenOptions};
+use std::io::{self, ErrorKind};
+use std::num::NonZeroUsize;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use tablestack_holder::{Disk, Pending, Room};
-use tablestack_net::private;
-use tablestack_wire::limits::BLOCK_ALIGNMENT;
+use tablestack_net::{most_kept_files, private};
 use tablestack_wire::volumes::VolumeId;
 use tokio::sync::Semaphore;
 
 const VOLUMES: &str = "volumes";
-/// A direct transfer must begin and end on a multiple of this, in the file and in memory.
-const PAGE: usize = BLOCK_ALIGNMENT as usize;
-/// So many neighbouring blocks are joined into one write.
-const BLOCKS_A_WRITE: usize = 32;
+/// So many files stay open after a save. The next save closes those that have had none for so long.
+const MOST_KEPT: usize = 1024;
+const KEPT_FOR: Duration = Duration::from_secs(10);
 /// The threads that may wait for this disk. The runtime has others, for those who need no disk.
 const THREADS: usize = 32;
 /// Many small volumes can use up the inodes before the bytes. A store's logs and checkpoints need some.
@@ -40,6 +43,14 @@ struct VolumeFolder {
     path: PathBuf,
     /// It is kept open, so that a name can be synced even while descriptors are short.
     handle: File,
+    kept: Mutex<LruCache<VolumeId, Kept>>,
+}
+
+/// A file that has lately been saved to. While it is open, ext4 keeps room for it, so its blocks stay neighbours on the disk.
+struct Kept {
+    file: File,
+    identity: (u64, u64),
+    used_at: Instant,
 }
 
 /// Where a volume's file is, in a store's or a holder's data folder.
@@ -51,7 +62,13 @@ impl VolumeFiles {
     pub fn open(data: &Path) -> Result<VolumeFiles> {
         let path = data.join(VOLUMES);
         let handle = private::create_folder(&path).and_then(|()| File::open(&path)).at(&path)?;
-        Ok(VolumeFiles { folder: VolumeFolder { path, handle }.into(), threads: Semaphore::new(THREADS) })
+        // A store's other files need most of that share.
+        let most = NonZeroUsize::new(MOST_KEPT.min(most_kept_files() / 4)).unwrap_or(NonZeroUsize::MIN);
+        let kept = LruCache::new(most).into();
+        Ok(VolumeFiles {
+            folder: VolumeFolder { path, handle, kept }.into(),
+            threads: Semaphore::new(THREADS),
+        })
     }
 
     fn on_thread<T: Send + 'static>(
@@ -76,11 +93,13 @@ impl Disk for VolumeFiles {
     }
 
     fn save(&self, volume: VolumeId, blocks: Vec<(u32, Bytes)>) -> Pending<'_, ()> {
-        self.on_thread(move |folder| folder.save(volume, &blocks))
+        let writing = Writing::new(blocks);
+        self.on_thread(move |folder| folder.save(volume, writing))
     }
 
     fn read(&self, volume: VolumeId, range: Range<u32>) -> Pending<'_, Bytes> {
-        self.on_thread(move |folder| folder.read(volume, range.start as usize..range.end as usize))
+        let reading = Reading::new(range);
+        self.on_thread(move |folder| folder.read(volume, reading))
     }
 
     fn occupied(&self, volume: VolumeId) -> Pending<'_, Vec<Range<u32>>> {
@@ -97,8 +116,7 @@ impl Disk for VolumeFiles {
     }
 
     fn delete(&self, volume: VolumeId) -> Pending<'_, ()> {
-        // The deletion need not be durable. A file that comes back is reviewed again.
-        self.on_thread(move |folder| if_found(fs::remove_file(folder.path_of(volume))))
+        self.on_thread(move |folder| folder.delete(volume))
     }
 
     fn room(&self) -> Pending<'_, Room> {
@@ -117,111 +135,85 @@ impl VolumeFolder {
         self.path.join(volume.to_string())
     }
 
-    fn save(&self, volume: VolumeId, blocks: &[(u32, Bytes)]) -> io::Result<()> {
+    fn save(&self, volume: VolumeId, mut writing: Writing) -> io::Result<()> {
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(true).mode(0o600);
         let path = self.path_of(volume);
+        let named = path.metadata().ok().as_ref().map(identity);
         // Whoever makes a file syncs its name too. An earlier run may not have got so far, hence the sync without blocks.
-        let needs_name = blocks.is_empty() || !path.exists();
+        let needs_name = writing.blocks.is_empty() || named.is_none();
         if volume.lock == 0 {
             // The blocks of format 11 share pages with their neighbours, so they must not be padded.
             let file = options.open(&path)?;
-            blocks.iter().try_for_each(|(offset, bytes)| {
+            writing.blocks.iter().try_for_each(|(offset, bytes)| {
                 bad_pages::write_over(&file, &path, (*offset).into(), bytes)
             })?;
             file.sync_data()?;
         } else {
-            directly(&options, &path, |file| write_padded(file, blocks).and_then(|()| file.sync_data()))?;
+            let mut write = |file: &File| writing.write_to(file).and_then(|()| file.sync_data());
+            // A file that has been deleted or replaced under the holder must take no block.
+            let kept = self.kept.lock().pop(&volume);
+            let kept = kept.filter(|kept| Some(kept.identity) == named);
+            let (file, identity) = match kept.map(|kept| write(&kept.file).map(|()| kept)) {
+                Some(Ok(kept)) => (kept.file, kept.identity),
+                Some(Err(error)) if error.kind() != ErrorKind::InvalidInput => return Err(error),
+                // A disk with large sectors takes only some writes directly.
+                _ => {
+                    let file = directly(&options, &path, write)?;
+                    file.metadata().map(|about| (file, identity(&about)))?
+                }
+            };
+            self.keep(volume, Kept { file, identity, used_at: Instant::now() });
         }
         if needs_name { self.handle.sync_all() } else { Ok(()) }
     }
 
-    fn read(&self, volume: VolumeId, range: Range<usize>) -> io::Result<Bytes> {
-        let pages = range.start / PAGE * PAGE..range.end.next_multiple_of(PAGE);
-        let mut buffer = vec![0; pages.len() + PAGE];
-        let start = buffer.as_ptr().align_offset(PAGE);
-        let (into, path) = (&mut buffer[start..][..pages.len()], self.path_of(volume));
+    fn keep(&self, volume: VolumeId, file: Kept) {
+        // Closing may take time, so these outlive the lock.
+        let (mut closed, mut kept) = (Vec::new(), self.kept.lock());
+        closed.extend(kept.push(volume, file));
+        while kept.peek_lru().is_some_and(|(_, oldest)| oldest.used_at.elapsed() > KEPT_FOR) {
+            closed.extend(kept.pop_lru());
+        }
+    }
+
+    fn read(&self, volume: VolumeId, mut reading: Reading) -> io::Result<Bytes> {
+        let path = self.path_of(volume);
         let read =
-            || directly(OpenOptions::new().read(true), &path, |file| read_up_to_end(file, pages.start, into));
+            || directly(OpenOptions::new().read(true), &path, |file| reading.read_from(file)).map(drop);
         match bad_pages::insist(&path, read)? {
             Err(error) if is_unreadable(&error) => {
                 tracing::warn!("a part of {} cannot be read: {error}", path.display());
-                bad_pages::read_around(&File::open(&path)?, pages.start as u64, into)?;
+                bad_pages::read_around(&File::open(&path)?, reading.pages.start as u64, reading.room())?;
             }
             read => if_found(read)?,
         }
-        let start = start + range.start - pages.start;
-        Ok(Bytes::from(buffer).slice(start..start + range.len()))
+        Ok(reading.into_bytes())
+    }
+
+    fn delete(&self, volume: VolumeId) -> io::Result<()> {
+        let _closed = self.kept.lock().pop(&volume);
+        // The deletion need not be durable. A file that comes back is reviewed again.
+        if_found(fs::remove_file(self.path_of(volume)))
     }
 }
 
-/// Does `work` on a file around the page cache, or else through it, if the file system has no direct transfers.
+fn identity(file: &Metadata) -> (u64, u64) {
+    (file.dev(), file.ino())
+}
+
+/// Does `work` on a file around the page cache, or else through it, if the file system has no direct transfers. Returns the
+/// file on which it has succeeded.
 fn directly(
     options: &OpenOptions,
     path: &Path,
     mut work: impl FnMut(&File) -> io::Result<()>,
-) -> io::Result<()> {
-    let direct = options.clone().custom_flags(OFlags::DIRECT.bits() as i32).open(path);
-    match direct.and_then(|file| work(&file)) {
-        Err(error) if error.kind() == ErrorKind::InvalidInput => work(&options.open(path)?),
+) -> io::Result<File> {
+    let mut attempt = |options: &OpenOptions| options.open(path).and_then(|file| work(&file).map(|()| file));
+    match attempt(options.clone().custom_flags(OFlags::DIRECT.bits() as i32)) {
+        Err(error) if error.kind() == ErrorKind::InvalidInput => attempt(options),
         done => done,
     }
-}
-
-fn write_padded(file: &File, blocks: &[(u32, Bytes)]) -> io::Result<()> {
-    // A large block arrives on a page boundary of memory, so only its last page needs a copy.
-    let ready = |bytes: &Bytes| {
-        if bytes.as_ptr().addr().is_multiple_of(PAGE) { bytes.len() / PAGE * PAGE } else { 0 }
-    };
-    let padded = |bytes: &Bytes| bytes.len().next_multiple_of(PAGE);
-    let runs =
-        blocks.chunk_by(|(offset, bytes), (next, _)| *offset as usize + padded(bytes) == *next as usize);
-    for run in runs.flat_map(|run| run.chunks(BLOCKS_A_WRITE)) {
-        // The buffer never grows, so its bytes stay aligned from `start` on.
-        let copied: usize = run.iter().map(|(_, bytes)| padded(bytes) - ready(bytes)).sum();
-        let mut buffer = Vec::<u8>::with_capacity(PAGE + copied);
-        let start = buffer.as_ptr().align_offset(PAGE);
-        buffer.resize(start, 0);
-        for (_, bytes) in run {
-            buffer.extend_from_slice(&bytes[ready(bytes)..]);
-            buffer.resize(buffer.len() + padded(bytes) - bytes.len(), 0);
-        }
-        let (mut copies, mut slices) = (&buffer[start..], Vec::new());
-        for (_, bytes) in run {
-            let (copy, rest) = copies.split_at(padded(bytes) - ready(bytes));
-            slices.extend(
-                [&bytes[..ready(bytes)], copy].into_iter().filter(|it| !it.is_empty()).map(IoSlice::new),
-            );
-            copies = rest;
-        }
-        write_slices(file, &mut slices, run[0].0.into())?;
-    }
-    Ok(())
-}
-
-fn write_slices(file: &File, mut slices: &mut [IoSlice], mut offset: u64) -> io::Result<()> {
-    while !slices.is_empty() {
-        let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, slices, offset))?;
-        if written == 0 {
-            return Err(ErrorKind::WriteZero.into());
-        }
-        IoSlice::advance_slices(&mut slices, written);
-        offset += written as u64;
-    }
-    Ok(())
-}
-
-fn read_up_to_end(file: &File, offset: usize, into: &mut [u8]) -> io::Result<()> {
-    let mut filled = 0;
-    // Only the file's end makes a read stop within a page, and a direct read could not go on from there.
-    while filled < into.len() && filled.is_multiple_of(PAGE) {
-        match file.read_at(&mut into[filled..], (offset + filled) as u64) {
-            Ok(0) => break,
-            Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            read => filled += read?,
-        }
-    }
-    Ok(())
 }
 
 /// The parts of a file that are not holes.

@@ -70,3 +70,50 @@ async fn a_block_of_format_11_spares_the_neighbours_with_which_it_shares_pages()
         assert!(has(&files, volume, block).await);
     }
 }
+
+#[tokio::test]
+async fn pieces_with_holes_between_them_are_saved_together() {
+    let data = tempfile::tempdir().unwrap();
+    let files = VolumeFiles::open(data.path()).unwrap();
+    let piece = |number: u32| block(number * 65_536, [16_388, 1, 4096][number as usize % 3]);
+    // More than the ring takes at once. The second save lies within the first, and must not shorten the file.
+    for odd in [1, 0] {
+        files.save(VOLUME, (0..100).map(|number| piece(2 * number + odd)).collect()).await.unwrap();
+    }
+    for number in 0..200 {
+        assert!(has(&files, VOLUME, &piece(number)).await);
+    }
+    let pages = (0..200).map(piece).map(|(at, bytes)| at..at + (bytes.len() as u32).next_multiple_of(4096));
+    assert_eq!(files.occupied(VOLUME).await.unwrap(), Vec::from_iter(pages));
+}
+
+#[tokio::test]
+async fn a_block_goes_into_the_file_that_has_the_volumes_name_now() {
+    let data = tempfile::tempdir().unwrap();
+    let (files, path) = (VolumeFiles::open(data.path()).unwrap(), path_of(data.path(), VOLUME));
+    files.save(VOLUME, vec![block(0, 10)]).await.unwrap();
+    std::fs::remove_file(&path).unwrap();
+    files.save(VOLUME, vec![block(4096, 10)]).await.unwrap();
+    assert!(has(&files, VOLUME, &block(4096, 10)).await);
+
+    std::fs::rename(&path, data.path().join("moved")).unwrap();
+    std::fs::copy(data.path().join("moved"), &path).unwrap();
+    files.save(VOLUME, vec![block(8192, 10)]).await.unwrap();
+    assert!(has(&files, VOLUME, &block(8192, 10)).await);
+}
+
+#[tokio::test]
+async fn a_deleted_volume_is_not_kept_open() {
+    let data = tempfile::tempdir().unwrap();
+    let files = VolumeFiles::open(data.path()).unwrap();
+    let open = || {
+        let links =
+            std::fs::read_dir("/proc/self/fd").unwrap().flatten().flat_map(|it| it.path().read_link());
+        let (folder, name) = (data.path().canonicalize().unwrap(), VOLUME.to_string());
+        links.filter(|it| it.starts_with(&folder) && it.to_string_lossy().contains(&name)).count()
+    };
+    files.save(VOLUME, vec![block(0, 10)]).await.unwrap();
+    assert_eq!(open(), 1);
+    files.delete(VOLUME).await.unwrap();
+    assert_eq!(open(), 0);
+}
