@@ -120,6 +120,9 @@ pub struct Holder {
     /// Holders with the same number run on one machine, whatever their addresses. It is 0 if that is unknown.
     #[serde(with = "Since::<15>")]
     pub host_id: u64,
+    /// Its number within its zone, from 1, by which stripes choose their holders. It is 0 if it has none.
+    #[serde(with = "Since::<15>")]
+    pub rank: u32,
 }
 
 /// Reads a page of the table of holders, on any partition. An empty page is the last.

@@ -56,6 +56,8 @@ impl Run<Builtin> for Heartbeat {
             let before = txn.holders.holders.get(&holder).filter(|_| is_restoring);
             let room_bytes = before.map_or(0, |row| row.room_bytes.min(disk_bytes)).max(room_bytes);
             let health = Health::Up;
+            let is_ranked = txn.format().has::<15>() && holder.store().is_none();
+            let rank = if is_ranked { txn.holders.rank_for(holder, &zone) } else { 0 };
             let row = Holder {
                 name,
                 address,
@@ -69,6 +71,7 @@ impl Run<Builtin> for Heartbeat {
                 life,
                 fetched_bytes: self.fetched_bytes,
                 host_id: if txn.format().has::<15>() { self.host_id } else { 0 },
+                rank,
             };
             txn.commit_holder(holder, row);
         }

@@ -110,9 +110,7 @@ impl Holders {
     pub(crate) fn place_stripe(&self, wishes: &Wishes, seed: u64, copies: usize) -> Option<Placement> {
         let (count, seed) = (self.widest(copies)? + 2, mix(seed));
         let draw = |excluded: &[HolderId]| match self.local(wishes.machine, excluded, seed) {
-            Some(local) => {
-                self.line_up(&[local], excluded, position(STRIPES, local.0) / SKIPS * SKIPS, count)
-            }
+            Some(local) => self.line_up(&[local], excluded, position(STRIPES, local) / SKIPS * SKIPS, count),
             None => {
                 let [one, other] = [0, 1].map(|draw| self.line_up(&[], excluded, mix(seed ^ draw), count));
                 max_by_key(other, one, |set| (set.len(), set.iter().map(|(_, row)| row.room_bytes).min()))
@@ -225,7 +223,7 @@ impl Holders {
         // A copy on the writer's own machine saves a third of what it sends.
         let local = self.local(machine, excluded, seed).map(|local| {
             let ring = (seed % 2) as u8;
-            self.complete(&[local], excluded, ring, position(ring, local.0) / SKIPS * SKIPS, copies)
+            self.complete(&[local], excluded, ring, position(ring, local) / SKIPS * SKIPS, copies)
         });
         local.filter(|local| self.rank(local) >= self.rank(&drawn)).unwrap_or(drawn)
     }

@@ -163,5 +163,6 @@ fn unheard_holder(store: &Store) -> Holder {
         life: 0,
         fetched_bytes: 0,
         host_id: 0,
+        rank: 0,
     }
 }

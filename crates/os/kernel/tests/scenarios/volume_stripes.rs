@@ -242,6 +242,28 @@ fn two_thousand_holders_share_stripes_evenly_and_few_triples_of_them_are_fatal()
 }
 
 #[test]
+fn a_few_zones_share_stripes_evenly_and_a_newcomer_takes_the_place_of_a_dead_holder() {
+    let sets = |farm: &mut Farm, machines: std::ops::Range<u128>| {
+        let set = |machine| farm.open_from(machine, Vec::new()).holders.iter().map(|it| it.holder).collect();
+        machines.map(set).collect::<Vec<Vec<HolderId>>>()
+    };
+    for (holders, zones, most) in [(24, 6, 6), (216, 6, 6), (70, 7, 6), (100, 6, 11)] {
+        let mut farm = Farm::in_zones((0..holders).map(|number| number % zones));
+        farm.raise();
+        let (mut before, mut load) = (sets(&mut farm, 0..holders), BTreeMap::new());
+        before.iter().flatten().for_each(|&holder| *load.entry(holder).or_insert(0) += 1);
+        assert!(load.values().all(|&parts| parts <= most), "{holders} in {zones}: {:?}", load.values());
+
+        let [dead, new] = [0, holders].map(|key| Identity::Key(key).holder());
+        farm.kill(dead);
+        farm.add([beat(holders, 0)]);
+        before.iter_mut().flatten().filter(|it| **it == dead).for_each(|it| *it = new);
+        before.rotate_left(1);
+        assert_eq!(sets(&mut farm, 1..holders + 1), before);
+    }
+}
+
+#[test]
 fn for_fewer_copies_nothing_is_dropped_until_those_that_stay_have_been_read_back() {
     for (holders, files) in [(4, 3), (7, 6)] {
         let mut farm = Farm::in_zones(vec![0; holders]);
