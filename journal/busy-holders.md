@@ -18,7 +18,7 @@ Where a line is seen to have a queue, the patience is at least 1.5 s, and a hold
 ## Convoys, which are not in
 
 On a stripe a task of the night makes about seven requests to holders, where copies made five. Each costs a holder about 100 µs even in memory, and a sync on a disk.
-In [a patch](spikes/convoys.patch), parts of up to 128 KiB for one file share a request while an earlier one is unanswered, and wait 8 ms at most. A lone block leaves at once.
+[Batches](batches.md) have since taken their place. In [a patch](spikes/convoys.patch), parts of up to 128 KiB for one file share a request while an earlier one is unanswered, and wait 8 ms at most. A lone block leaves at once.
 With it, the simulator's job beside a stuttering holder takes 19.4 s for 10.4, which fails that test. The cause was not found: the time was the same to the millisecond under three rules for lag, so those are not it.
 Two debug runs on a busy host showed no gain in CPU. Find that cause first, and then measure a release build on a real disk.
 

@@ -154,6 +154,10 @@ impl Driver {
         self.is_impatient(since) && self.directory().is_down(partition)
     }
 
+    pub(crate) fn is_hasty(&self) -> bool {
+        self.is_hasty
+    }
+
     /// Whether such a request should end, if nobody who could answer it seems to be alive.
     pub(crate) fn is_impatient(&self, since: Instant) -> bool {
         self.is_hasty && since.elapsed() >= HASTY_PATIENCE

@@ -25,6 +25,7 @@ mod vacancies;
 
 mod wallet;
 
+mod batches;
 mod directory;
 mod room;
 mod shelf;

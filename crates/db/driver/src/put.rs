@@ -1,24 +1,27 @@
-//! Saving one block on all the holders of a volume.
+//! Saving a [batch](crate::batches) of blocks on all the holders of a volume.
 //!
 //! A block counts as saved only when every holder of its volume has synced its part. So one holder that fails or lags cannot be
-//! outvoted. Instead the writer shuns that holder, and sends the block again, to a volume on others. The first copy is
+//! outvoted. Instead the writer shuns that holder, and sends the batch again, to a volume on others. The first copy is
 //! never offered to the owner, and goes when its volume closes. If all the holders are slow, the writer waits.
 //!
 //! The owner takes a slow holder back if the volume would be less safe without it. A holder costs a copy only once it is
 //! *down*: it has refused the writer, or has stood still for long though it was needed.
 
 use crate::backoff::{Backoff, transfer_time};
+use crate::batches::Sender;
 use crate::directory::Route;
 use crate::driver::Driver;
 use crate::error::{Error, Result};
 use crate::hedge::Unanswered;
-use crate::shelf::{Allotment, Volume};
+use crate::shelf::{Allotment, Batch, Block, Volume};
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_wire::frames::{Ask, BlockAt};
+use tablestack_wire::limits::{BLOCK_ALIGNMENT, BLOCK_BYTES};
 use tablestack_wire::planted::Bug;
 use tablestack_wire::stripes::{Cut, with_parts};
 use tablestack_wire::volumes::{Place, Placed, Site, Span, VolumeId};
@@ -41,6 +44,8 @@ const SLOWER: u32 = 5;
 const LOST: Duration = Duration::from_secs(5);
 /// The least time from one try to the next, if no better holders are to be had.
 const REST: Duration = Duration::from_secs(1);
+/// A [line](crate::line) judges its link by frames of about one block, so no request to another machine has more.
+const REQUEST_BYTES: usize = BLOCK_BYTES + BLOCK_ALIGNMENT as usize;
 
 /// A block that all its holders have synced. Its volume stays open until this is dropped.
 pub(crate) struct Saved {
@@ -48,7 +53,7 @@ pub(crate) struct Saved {
     pub volume: Arc<Volume>,
 }
 
-/// Why a volume did not take a block.
+/// Why a volume did not take a batch.
 struct Failure {
     /// The holders to shun.
     culprits: Vec<HolderId>,
@@ -57,7 +62,7 @@ struct Failure {
     error: Error,
     /// All the holders have been silent for the whole timeout, so no time is left for another volume.
     is_final: bool,
-    /// When the block was last seen to be on its way, if some holder has answered.
+    /// When the batch was last seen to be on its way, if some holder has answered.
     moved_at: Option<Instant>,
 }
 
@@ -67,10 +72,23 @@ impl Failure {
     }
 }
 
-/// A block that some of its holders have synced.
+/// What one holder gets of a batch.
+struct Share<'a> {
+    site: &'a Site,
+    file: VolumeId,
+    blocks: Vec<BlockAt>,
+}
+
+impl Share<'_> {
+    fn bytes(&self) -> usize {
+        bytes_of(&self.blocks)
+    }
+}
+
+/// A batch that some of its holders have synced.
 struct Race<'a> {
     volume: &'a Volume,
-    answered: &'a [&'a Site],
+    answered: &'a [&'a Share<'a>],
     started: Instant,
     /// When the last of them answered.
     since: Instant,
@@ -78,20 +96,42 @@ struct Race<'a> {
 }
 
 impl Driver {
-    /// Saves a block of at most [`BLOCK_BYTES`](tablestack_wire::limits::BLOCK_BYTES), for `partition` to link.
-    pub(crate) async fn save_block(&self, partition: PartitionId, bytes: Bytes) -> Result<Saved> {
-        let (shelf, checksum) = (self.shelf(partition), content::checksum(&bytes));
+    /// Saves a block of at most [`BLOCK_BYTES`], for `partition` to link. Each `writer` that is at work has its own number.
+    pub(crate) async fn save_block(
+        &self,
+        partition: PartitionId,
+        writer: u64,
+        bytes: Bytes,
+    ) -> Result<Saved> {
+        let sender = Sender { writer, patience: (self.timeout(), self.is_hasty()) };
+        let (driver, len, checksum) = (self.clone(), bytes.len(), content::checksum(&bytes));
+        let send = move |blocks: Vec<Block>| async move {
+            driver.save_batch(partition, &blocks).await.map_err(Arc::new)
+        };
+        let (position, outcome) =
+            self.shelf(partition).dock.join(sender, (Block { bytes, checksum }, len), send);
+        let Batch { volume, spans } = outcome.await.map_err(|error| error.duplicate())?;
+        let place = Place { volume: volume.id, span: spans[position] };
+        Ok(Saved { placed: Placed { place, secret: volume.secret }, volume })
+    }
+
+    async fn save_batch(&self, partition: PartitionId, blocks: &[Block]) -> Result<Batch> {
+        let padded = |block: &Block| (block.bytes.len() as u32).next_multiple_of(BLOCK_ALIGNMENT);
+        let (shelf, len) = (self.shelf(partition), blocks.iter().map(padded).sum::<u32>());
         let (mut backoff, mut lag, mut failed_at) = (Backoff::default(), LAG, None);
         loop {
             let began = Instant::now();
-            let allotment = shelf.allot(self, bytes.len()).await?;
-            let Allotment { ref volume, offset, .. } = allotment;
-            let span = Span { offset, len: bytes.len() as u32, checksum };
+            let allotment = shelf.allot(self, len as usize).await?;
+            let Allotment { ref volume, offset: mut end, .. } = allotment;
+            let spans = Arc::from_iter(blocks.iter().map(|block| {
+                let span = Span { offset: end, len: block.bytes.len() as u32, checksum: block.checksum };
+                end += padded(block);
+                span
+            }));
             let Err(Failure { culprits, have_lagged, error, is_final, moved_at }) =
-                self.put_on_all(volume, Cut::new(span, volume.width), &bytes, lag).await
+                self.put_on_all(volume, &shares_of(volume, blocks, &spans), lag).await
             else {
-                let place = Place { volume: volume.id, span };
-                return Ok(Saved { placed: Placed { place, secret: volume.secret }, volume: volume.clone() });
+                return Ok(Batch { volume: volume.clone(), spans });
             };
             shelf.retire(volume.id);
             for &holder in &culprits {
@@ -117,35 +157,20 @@ impl Driver {
         }
     }
 
-    async fn put_on_all(
-        &self,
-        volume: &Volume,
-        cut: Cut,
-        bytes: &Bytes,
-        lag: Duration,
-    ) -> Result<(), Failure> {
+    async fn put_on_all(&self, volume: &Volume, shares: &[Share<'_>], lag: Duration) -> Result<(), Failure> {
         let started = Instant::now();
-        // A small block has fewer pieces than its volume.
-        let shares = Vec::from_iter(
-            with_parts(volume.width, &volume.holders)
-                .filter_map(|(part, site)| Some((site, volume.id.file(part), cut.block_at(part, bytes)?))),
-        );
-        let mut answers: FuturesUnordered<_> =
-            (shares.iter())
-                .map(|&(site, file, ref block)| async move {
-                    (site, self.put_on(site, volume, file, block).await)
-                })
-                .collect();
-        let holders = Vec::from_iter(shares.iter().map(|&(site, ..)| site));
-        let (mut awaited, mut answered_at) = (holders.clone(), None);
+        let put = |share| async move { (share, self.put_share(volume, share).await) };
+        let mut answers: FuturesUnordered<_> = shares.iter().map(put).collect();
+        let (mut awaited, mut answered, mut answered_at) = (Vec::from_iter(shares), Vec::new(), None);
         // It outlasts the connections, which forget their moves when they are replaced.
         let mut last_move = started;
         loop {
             match timeout(LAG / 3, answers.next()).await {
                 Ok(None) => return Ok(()),
                 Ok(Some(_)) if Bug::OfferBeforeLastAnswer.is_planted() => return Ok(()),
-                Ok(Some((site, Ok(())))) => {
-                    awaited.retain(|other| other.holder != site.holder);
+                Ok(Some((share, Ok(())))) => {
+                    awaited.retain(|other| other.site.holder != share.site.holder);
+                    answered.push(share);
                     answered_at = Some(Instant::now());
                     if awaited.len() == 1 {
                         self.directory().sites.note_usual(started.elapsed());
@@ -159,21 +184,20 @@ impl Driver {
                     return Err(Failure { is_final: failure.is_final && answered_at.is_none(), ..failure });
                 }
                 Err(_) => {
-                    let stands_still = |site: &&Site| {
+                    let stands_still = |site: &Site| {
                         self.moved_at(&Route::to_holder(site)).unwrap_or(started).max(started).elapsed()
                             >= LAG
                     };
                     // A store that only this client is cut from is reached by a tunnel, on the word of other stores.
-                    if awaited.iter().any(|site| site.holder.store().is_some() && stands_still(site)) {
+                    if awaited.iter().any(|it| it.site.holder.store().is_some() && stands_still(it.site)) {
                         self.survey(volume.id.owner);
                     }
                     let Some(since) = answered_at else { continue };
-                    let moves = awaited.iter().filter_map(|site| self.moved_at(&Route::to_holder(site)));
+                    let moves = awaited.iter().filter_map(|it| self.moved_at(&Route::to_holder(it.site)));
                     last_move = moves.fold(last_move.max(since), Instant::max);
-                    let answered = Vec::from_iter(holders.iter().copied().filter(|it| !awaited.contains(it)));
                     let race = Race { volume, answered: &answered, started, since, lag };
-                    let laggards =
-                        Vec::from_iter(awaited.iter().filter(|site| self.gives_up_on(site, &race)));
+                    let laggards = awaited.iter().filter(|share| self.gives_up_on(share, &race));
+                    let laggards = Vec::from_iter(laggards.map(|share| share.site));
                     if let Some(first) = laggards.first() {
                         if awaited.len() > 1 {
                             self.directory().sites.note_usual(started.elapsed());
@@ -191,8 +215,9 @@ impl Driver {
         }
     }
 
-    /// Whether a block is to be sent again, to other holders than this one. One that is only slower is shunned all the same.
-    fn gives_up_on(&self, site: &Site, &Race { volume, answered, started, since, lag }: &Race) -> bool {
+    /// Whether a batch is to be sent again, to other holders than this one. One that is only slower is shunned all the same.
+    fn gives_up_on(&self, share: &Share, &Race { volume, answered, started, since, lag }: &Race) -> bool {
+        let site = share.site;
         let (is_needed, is_local) = (volume.needed.contains(&site.holder), self.is_local(site));
         let (line, took) = (|site: &Site| self.line(&Route::to_holder(site)), since - started);
         let is_crowded = volume.holders.iter().filter_map(line).any(|it| it.is_crowded());
@@ -211,12 +236,26 @@ impl Driver {
             return true;
         }
         // The way to the writer's own machine has no queue, and so is no measure for the others.
-        let has_measure = answered.iter().any(|other| self.is_local(other) == is_local);
-        if is_needed || !has_measure || since.elapsed() < lag + took * (SLOWER - 1) {
+        // Nor is a holder whose share was far smaller.
+        let is_measure =
+            |it: &&Share| self.is_local(it.site) == is_local && it.bytes() * SLOWER as usize >= share.bytes();
+        if is_needed || !answered.iter().any(is_measure) || since.elapsed() < lag + took * (SLOWER - 1) {
             return false;
         }
         self.directory().sites.shun(site.holder, false);
         line(site).is_none_or(|line| line.is_slow() || !line.is_crowded())
+    }
+
+    async fn put_share(&self, volume: &Volume, share: &Share<'_>) -> Result<(), Failure> {
+        let (mut requests, mut rest) = (Vec::new(), &share.blocks[..]);
+        let most = if self.is_local(share.site) { usize::MAX } else { REQUEST_BYTES };
+        while !rest.is_empty() {
+            let fitting = (2..=rest.len()).take_while(|&count| bytes_of(&rest[..count]) <= most).last();
+            let blocks;
+            (blocks, rest) = rest.split_at(fitting.unwrap_or(1));
+            requests.push(self.put_on(share.site, volume, share.file, blocks));
+        }
+        try_join_all(requests).await.map(drop)
     }
 
     /// Waits for one holder's answer. A repeat does no harm, so a request that may have been lost is repeated.
@@ -225,17 +264,17 @@ impl Driver {
         site: &Site,
         volume: &Volume,
         file: VolumeId,
-        block: &BlockAt,
+        blocks: &[BlockAt],
     ) -> Result<(), Failure> {
         let failure = |error, is_final| Failure { is_final, ..Failure::new(vec![site.holder], error) };
-        let (route, len) = (Route::to_holder(site), block.bytes.len());
+        let (route, len) = (Route::to_holder(site), bytes_of(blocks));
         let (started, mut silent_for, mut has_broken) = (Instant::now(), Duration::ZERO, false);
         let may_tunnel = || {
             volume.last_resorts.contains(&site.holder)
                 && site.holder.store().is_some_and(|store| !self.directory().has_ended(store))
         };
         loop {
-            let (link, blocks) = (self.link(&route), vec![block.clone()]);
+            let (link, blocks) = (self.link(&route), blocks.to_vec());
             let was_connected = link.heard_at().is_some();
             let ask = Ask::Put { holder: site.holder, volume: file, secret: volume.secret, blocks };
             let patience = (LOST + transfer_time(len)).max(silent_for).max(self.patience(Duration::ZERO));
@@ -271,4 +310,17 @@ impl Driver {
 
 fn out_of_reach(volume: &Volume, cause: String) -> Error {
     Error::OutOfReach { partition: volume.id.owner, cause }
+}
+
+fn shares_of<'a>(volume: &'a Volume, blocks: &[Block], spans: &[Span]) -> Vec<Share<'a>> {
+    let share = |(part, site)| {
+        let cut = |(block, &span): (&Block, _)| Cut::new(span, volume.width).block_at(part, &block.bytes);
+        Share { site, file: volume.id.file(part), blocks: blocks.iter().zip(spans).filter_map(cut).collect() }
+    };
+    // A small block has fewer pieces than its volume.
+    with_parts(volume.width, &volume.holders).map(share).filter(|it| !it.blocks.is_empty()).collect()
+}
+
+fn bytes_of(blocks: &[BlockAt]) -> usize {
+    blocks.iter().map(|block| block.bytes.len()).sum()
 }

@@ -3,17 +3,19 @@
 //! A writer has a *shelf* for each partition that it writes for. Blocks of many files go into the same volume, each at
 //! the next free offset, and no offset is ever given out twice.
 
+use crate::batches::Dock;
 use crate::error::{Error, Result};
 use crate::lock::lock;
 use crate::sites::Sites;
 use crate::task::Owned;
+use bytes::Bytes;
 use futures::future::Shared;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
-use tablestack_wire::limits::{BLOCK_ALIGNMENT, BLOCK_BYTES, TICK, UPLOAD_TICKS, VOLUME_BYTES};
-use tablestack_wire::volumes::{Secret, Site, VolumeId};
+use tablestack_wire::limits::{BLOCK_BYTES, TICK, UPLOAD_TICKS, VOLUME_BYTES};
+use tablestack_wire::volumes::{Secret, Site, Span, VolumeId};
 use tablestack_wire::{HolderId, PartitionId};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -42,7 +44,7 @@ pub(crate) struct Volume {
     pub unanswered_bytes: AtomicUsize,
 }
 
-/// The place of one block that is on its way.
+/// The place of one batch that is on its way.
 pub(crate) struct Allotment {
     pub volume: Arc<Volume>,
     pub offset: u32,
@@ -63,7 +65,20 @@ pub(crate) struct Shelf {
     pub stock: Arc<Stock>,
     /// The latest call of `OpenVolume`. All who need a volume wait for the same one.
     pub opening: Mutex<Option<Opening>>,
+    pub dock: Dock<Block, Result<Batch, Arc<Error>>>,
     pub _keeper: Owned,
+}
+
+pub(crate) struct Block {
+    pub bytes: Bytes,
+    pub checksum: u32,
+}
+
+/// Blocks that all the holders of a volume have synced.
+#[derive(Clone)]
+pub(crate) struct Batch {
+    pub volume: Arc<Volume>,
+    pub spans: Arc<[Span]>,
 }
 
 pub(crate) type Opening = Shared<Owned<Result<(), Arc<Error>>>>;
@@ -123,7 +138,8 @@ impl Shelf {
 }
 
 impl Stock {
-    /// A place in the volume with the least backlog, if any has room. Also says whether another should be opened.
+    /// A place for `len` bytes, padding included, in the volume with the least backlog, if any has room.
+    /// Also says whether another should be opened.
     pub fn allot(&self, sites: &Sites, len: usize) -> (Option<Allotment>, bool) {
         let mut entries = lock(&self.entries);
         for entry in entries.iter_mut().filter(|entry| !entry.is_retired) {
@@ -138,8 +154,7 @@ impl Stock {
         let best = entries.iter_mut().filter(|entry| entry.is_in_use()).min_by_key(|entry| entry.backlog());
         let allotment = best.map(|entry| {
             let offset = entry.end;
-            (entry.end, entry.used_at) =
-                (offset + (len as u32).next_multiple_of(BLOCK_ALIGNMENT), Instant::now());
+            (entry.end, entry.used_at) = (offset + len as u32, Instant::now());
             entry.volume.unanswered_bytes.fetch_add(len, Relaxed);
             Allotment { volume: entry.volume.clone(), offset, len }
         });

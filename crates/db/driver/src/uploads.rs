@@ -33,10 +33,14 @@ const MUCH: f64 = 0.25;
 /// How long uploads that hold much [wait for room](Uploads::waiting_for_room).
 const ROOM_PATIENCE: Duration = Duration::from_secs(45);
 
+static WRITERS: AtomicU64 = AtomicU64::new(0);
+
 /// Content that one work partition will link. It is kept from being abandoned until this is dropped.
 pub struct Uploads {
     driver: Driver,
     partition: PartitionId,
+    /// Tells them from others at the [dock](crate::batches).
+    writer: u64,
     /// Whether the caller links its content within [`NOTE_WITHIN`] or so.
     is_prompt: bool,
     listed: Mutex<Listed>,
@@ -62,6 +66,7 @@ impl Uploads {
         Uploads {
             driver,
             partition,
+            writer: WRITERS.fetch_add(1, Relaxed),
             is_prompt: true,
             listed,
             begun,
@@ -175,7 +180,8 @@ impl Uploads {
     }
 
     async fn save(&self, bytes: &Bytes) -> Result<Saved> {
-        let saved = self.with_room(|| self.driver.save_block(self.partition, bytes.clone())).await?;
+        let saved =
+            self.with_room(|| self.driver.save_block(self.partition, self.writer, bytes.clone())).await?;
         self.saved_bytes.fetch_add(bytes.len() as u64, Relaxed);
         Ok(saved)
     }

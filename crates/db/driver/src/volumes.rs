@@ -33,7 +33,7 @@ impl Driver {
             let (entries, is_opening, restocked) = Default::default();
             let stock = Arc::new(Stock { partition, entries, is_opening, restocked });
             let keeper = Owned::spawn(keep(self.without_shelves(), stock.clone()));
-            Arc::new(Shelf { stock, opening: Mutex::default(), _keeper: keeper })
+            Arc::new(Shelf { stock, opening: Mutex::default(), dock: Default::default(), _keeper: keeper })
         };
         lock(&self.shelves().0).entry(partition).or_insert_with(new).clone()
     }
@@ -47,7 +47,7 @@ impl Driver {
 }
 
 impl Shelf {
-    /// Finds a place for a block of `len` bytes, and opens a volume if need be.
+    /// Finds a place for a batch of `len` bytes, and opens a volume if need be.
     pub async fn allot(&self, driver: &Driver, len: usize) -> Result<Allotment> {
         let (started, mut last_error) = (Instant::now(), None);
         loop {
@@ -102,9 +102,10 @@ impl Stock {
         let (secret, asked_at) = (Secret(driver.secret()), Instant::now());
         let mut shun = driver.directory().sites.all_shunned();
         shun.truncate(MAX_SHUNNED);
-        // Two volumes on different holders do not lag together. But a local copy is worth having in both.
+        // Two volumes on different holders do not lag together. But a local copy is worth having in both, and a stripe
+        // leaves each other holder so little to do that further ones would only cost connections.
         let machine = driver.machine();
-        let avoid = (lock(&self.entries).iter().filter(|entry| entry.is_in_use()))
+        let avoid = (lock(&self.entries).iter().filter(|it| it.is_in_use() && it.volume.width == 0))
             .flat_map(|entry| &entry.volume.holders)
             .filter(|site| machine.is_empty() || site.machine != machine)
             .map(|site| site.holder)

@@ -68,6 +68,7 @@ pub struct State {
     pub closed: BTreeSet<VolumeId>,
     /// The rows of the one upload.
     pub blocks: BTreeMap<u64, Place>,
+    /// The blocks that have been put, in however many requests.
     pub puts: u32,
     pub lookups: u32,
 }
@@ -212,7 +213,7 @@ impl State {
             (Ask::Put { .. }, Mood::Full) => Err(Refusal::Full("no room".into())),
             (Ask::Put { volume, .. }, _) if self.closed.contains(&volume) => Err(Refusal::UploadExpired),
             (Ask::Put { volume, blocks, .. }, _) => {
-                self.puts += 1;
+                self.puts += blocks.len() as u32;
                 self.copies.extend(blocks.iter().map(|block| (store, volume, block.offset)));
                 Ok(Bytes::new())
             }
