@@ -15,7 +15,7 @@ use tablestack_protocol::roles::Right;
 use tablestack_protocol::tasks::{
     CancelTask, ExplainTask, Explanation, ListTasks, Obstacle, TaskFilter, TaskPage, TaskReport, TaskState,
 };
-use tablestack_protocol::workforce::{ListDemanding, ListWorkers, Workforce};
+use tablestack_protocol::workforce::{ListDemanding, ListWorkers, Sighting, Workforce};
 use tablestack_protocol::{JobId, Name, PartitionId, TaskRef, refusals};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -270,8 +270,11 @@ impl<'a> Jobs<'a> {
     /// The kinds of workers that the cluster has. This needs every work partition.
     pub async fn workforce(self) -> Result<Workforce> {
         let work: Vec<_> = self.0.map().of_kind(PartitionKind::Work).collect();
-        let sightings = try_join_all(work.into_iter().map(|at| self.0.read(at, ListWorkers))).await?;
-        Ok(Workforce::of(sightings.into_iter().flatten()))
+        Ok(Workforce::of(self.sightings(&work).await?))
+    }
+
+    pub(crate) async fn sightings(self, partitions: &[PartitionId]) -> Result<Vec<Sighting>> {
+        Ok(try_join_all(partitions.iter().map(|&at| self.0.read(at, ListWorkers))).await?.concat())
     }
 
     /// Likewise, but workers that have just been started get a moment to come, unless those that are there `suffice`.

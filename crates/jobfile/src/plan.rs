@@ -49,9 +49,34 @@ pub struct Placed {
 pub struct Parsed {
     pub hash: BlockHash,
     pub bytes: usize,
+    pub burden: Burden,
     block: Block<NewTask>,
     usage: Usage,
     has_needs: bool,
+}
+
+/// What some tasks' lines tell of the work that they will give their workers.
+#[derive(Clone, Copy, Default)]
+pub struct Burden {
+    pub written_bytes: u64,
+    pub programs: u64,
+}
+
+impl Burden {
+    fn of(work: &Work) -> Burden {
+        match work {
+            Work::Sim { outputs, .. } | Work::Collect { outputs } => {
+                let written_bytes = outputs.writes.iter().fold(0, |sum: u64, it| sum.saturating_add(it.1));
+                Burden { written_bytes, programs: 0 }
+            }
+            Work::Exec(_) | Work::Python { .. } => Burden { written_bytes: 0, programs: 1 },
+        }
+    }
+
+    pub fn add(&mut self, more: Burden) {
+        self.written_bytes = self.written_bytes.saturating_add(more.written_bytes);
+        self.programs += more.programs;
+    }
 }
 
 impl Parsed {
@@ -127,9 +152,10 @@ pub fn parse_in_parallel(
 /// Makes a block's tasks, complete but for their own places and their receivers'.
 fn prepare(text: &Text, cutting: Cutting) -> Parsed {
     let (mut works, mut ends) = (Vec::with_capacity(text.len() / 2), Vec::with_capacity(text.line_count));
-    let mut usage = UsageBuilder::default();
+    let (mut usage, mut burden) = (UsageBuilder::default(), Burden::default());
     let mut block = Block::parse(text, |task| {
         usage.add(&task);
+        burden.add(Burden::of(&task.work));
         cutting.encode(&task.work, &mut works);
         ends.push(works.len());
         let (priority, retries, in_steps) =
@@ -144,7 +170,7 @@ fn prepare(text: &Text, cutting: Cutting) -> Parsed {
         task.spec.work = Encoded::from_bytes(works.slice(mem::replace(&mut start, end)..end));
     }
     let has_needs = block.payloads.iter().any(|task| !task.spec.needs.is_empty());
-    Parsed { hash: text.hash(), bytes: text.len(), block, usage: usage.finish(), has_needs }
+    Parsed { hash: text.hash(), bytes: text.len(), burden, block, usage: usage.finish(), has_needs }
 }
 
 /// Plans a whole file, and spares nobody.

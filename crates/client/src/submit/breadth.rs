@@ -3,8 +3,9 @@
 //! Each partition logs its own entries and sends its own batches, and keeps a part of the job. So a job that is small or
 //! slow costs the stores about half as much on a few partitions as on all. The choice is pinned with each block.
 //!
-//! A job is known to be slow only if something other than the stores limits it: its `--rate`, or its workers. Workers are
-//! shared out by partition, so a large job also uses all partitions while it has to compete with another.
+//! A job is known to be slow only if something other than the stores limits it: its `--rate`, or its workers, as is seen or as
+//! [its lines tell](super::ceiling). Workers are shared out by partition, so a large job also uses all partitions while it has
+//! to compete with another.
 
 use std::collections::BTreeMap;
 use tablestack_protocol::cluster::ClusterMap;
@@ -27,6 +28,8 @@ pub(super) struct Outlook {
     pub spared: Positions,
     /// How many tasks a second the job will reach, if that is known.
     pub rate: Option<u64>,
+    /// Whether another job competes for its workers.
+    pub has_rival: bool,
     /// The partitions that the last pinned block uses. An empty list stands for all.
     pub used: Positions,
 }
@@ -63,6 +66,10 @@ impl Breadth {
         let mut ranked = Vec::from_iter(order.into_iter().map(rank));
         ranked.sort_by_key(|&(rank, _)| rank);
         Breadth { order: ranked.into_iter().map(|(_, position)| position).collect(), leaders: counts.len() }
+    }
+
+    pub fn could_narrow(&self, used: &Positions) -> bool {
+        (if used.is_empty() { self.order.len() } else { used.len() }) > ALWAYS_USED
     }
 
     /// The partitions for a job with lines of about `line_bytes`, as far as its size and its rate are known.

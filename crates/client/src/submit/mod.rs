@@ -14,6 +14,7 @@
 //! different file under the name of an existing job can never harm that job.
 
 mod breadth;
+mod ceiling;
 mod ended;
 mod estimate;
 mod lane;
@@ -291,7 +292,7 @@ impl<'a> Submission<'a> {
             window.ask_for_backlogs(&wanted);
             outlook.send_modify(|outlook| {
                 outlook.spared = spared.iter().map(|&at| positions[usize::from(at)]).collect();
-                outlook.rate = pacer.expected_rate();
+                (outlook.rate, outlook.has_rival) = (pacer.expected_rate(), pacer.has_rival());
             });
         }
         Ok(window.drain().await?)

@@ -208,7 +208,11 @@ impl Pacer {
         let is_recent = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < STEADY_AFTER);
         let is_steady = is_recent(self.held_at) && !is_recent(self.late_at.or(Some(self.began_at)));
         let measured = is_steady.then_some(self.ends.per_second as u64);
-        measured.or(self.pace.most_a_second()).filter(|_| !is_recent(self.rivalled_at))
+        measured.or(self.pace.most_a_second()).filter(|_| !self.has_rival())
+    }
+
+    pub fn has_rival(&self) -> bool {
+        self.rivalled_at.is_some_and(|at| at.elapsed() < STEADY_AFTER)
     }
 }
 

@@ -6,6 +6,7 @@
 //! follows what was placed during the last few calls.
 
 use super::breadth::{Breadth, Outlook};
+use super::ceiling::Ceiling;
 use super::estimate::Estimator;
 use super::relay::PinSaver;
 use super::{Halt, Reading};
@@ -77,6 +78,7 @@ pub(super) struct Pinner<'a> {
     estimator: Estimator,
     is_pipe: bool,
     breadth: Breadth,
+    ceiling: Ceiling,
     outlook: &'a watch::Sender<Outlook>,
     lead: Arc<watch::Sender<Lead>>,
 }
@@ -98,6 +100,7 @@ impl<'a> Pinner<'a> {
             estimator: Estimator::new(file_bytes),
             is_pipe: file_bytes.is_none(),
             breadth: Breadth::new(job, &client.map()),
+            ceiling: Ceiling::new(job.partitions.to_vec()),
             outlook,
             lead,
         }
@@ -121,7 +124,7 @@ impl<'a> Pinner<'a> {
         let mut batch = Vec::new();
         while unpinned.recv_many(&mut batch, usize::MAX).await > 0 {
             let placed_before = self.lead.borrow().placed;
-            let pins = self.pins(&batch);
+            let pins = self.pins(&batch).await;
             let mut advice = self.saver.save(&pins).await?.into_iter();
             if let Some(last) = advice.as_slice().last() {
                 self.outlook.send_modify(|outlook| outlook.used.clone_from(&last.used));
@@ -145,17 +148,23 @@ impl<'a> Pinner<'a> {
         Ok(())
     }
 
-    fn pins(&mut self, batch: &[Unpinned]) -> PinBlocks {
+    async fn pins(&mut self, batch: &[Unpinned]) -> PinBlocks {
         let (from, last) = (self.next_block, batch.last().is_some_and(Option::is_none));
         let (mut hashes, mut estimate) = (Vec::new(), None);
         for (block, _) in batch.iter().flatten() {
             hashes.push(block.hash);
+            self.ceiling.burden.add(block.burden);
             estimate = self.estimator.after_block(block.tasks(), block.bytes);
         }
         self.next_block += hashes.len() as u32;
         let estimate = if last { Some(self.estimator.tasks_read()) } else { estimate };
-        let Outlook { spared, rate, .. } = self.outlook.borrow().clone();
-        let used = self.breadth.choose(estimate, rate, self.estimator.line_bytes());
+        let Outlook { spared, rate, has_rival, .. } = self.outlook.borrow().clone();
+        let line_bytes = self.estimator.line_bytes();
+        let mut used = self.breadth.choose(estimate, rate, line_bytes);
+        if !has_rival && rate.is_none() && self.breadth.could_narrow(&used) {
+            let ceiling = self.ceiling.rate(self.client, self.estimator.tasks_read()).await;
+            used = self.breadth.choose(estimate, ceiling, line_bytes);
+        }
         let is_large = estimate.unwrap_or(self.estimator.tasks_read()) >= SMALL_JOB_TASKS;
         let follows_names = is_large && self.client.format().has::<14>();
         let advice = Advice { spared, may_wait: !self.is_pipe, used, follows_names };
