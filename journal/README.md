@@ -235,6 +235,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Slurm's steps](slurm-steps.md) | They take turns for their job's CPUs, memory and GPUs | reasoning |
 | [Readers of a busy log](mount-readers-of-busy-logs.md) | A file that Linux may take for too long gives no more pages | rivals |
 | [A function's values](python-values.md) | Sealed files in memory, mapped by each task; small values come with their task | measured |
+| [Saving without slots](saving-without-slots.md) | Every kind of task leaves its slots while it saves, as far as its machine keeps up | measured |
 | [Short programs](short-programs.md) | A program's files move while others run | measured |
 | [A quiet store](quiet-store.md) | What it spends, and two changes that gained too little | measured |
 | [Whose output a URL is](claims-on-urls.md) | Each object's copy keeps its jobs' claims, and the commit orders them | reasoning |

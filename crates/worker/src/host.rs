@@ -8,6 +8,7 @@ use crate::outside::Outside;
 use crate::sandbox::Sandboxes;
 use crate::transfers::Transfers;
 use crate::turns::Turns;
+use crate::unsaved::Unsaved;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
@@ -69,6 +70,8 @@ impl Settings {
 pub trait Observer: Send + Sync {
     fn started(&self, lease: &Lease);
     fn stopped(&self, lease: &Lease);
+    /// It has only its results left to save. From now on its lease has no `slots`.
+    fn vacated(&self, _lease: &Lease) {}
     /// If not, a task counts as running also while it is held.
     fn hears_of_holds(&self) -> bool {
         true
@@ -97,6 +100,7 @@ pub struct Host {
     pub(crate) settings: Settings,
     pub(crate) cache: Cache,
     pub(crate) budget: Budget,
+    pub(crate) unsaved: Unsaved,
     /// The bytes that may be on their way into the cache for tasks that have not started.
     pub(crate) prefetching: Arc<Semaphore>,
     /// Shared by the tasks that are on probation, or held by one that is on its last.
@@ -120,6 +124,7 @@ impl Host {
             programs: Turns::new(settings.programs.unwrap_or(NonZeroU32::MAX)),
             prefetching: Arc::new(Semaphore::new(settings.cache_bytes / CACHE_BY_PREFETCH)),
             quarantine: Default::default(),
+            unsaved: Unsaved::default(),
             client,
             settings,
             cache,

@@ -12,6 +12,7 @@
 //! - `watchdogs` ends programs whose leases may have ended, also while the worker is paused.
 //! - `transfers` moves large files on other threads.
 //! - `turns` queues tasks in a process that runs fewer at a time than it has slots.
+//! - `unsaved` bounds the tasks that save their outputs without slots.
 //!
 //! The simulator runs this code as it is, under the same rules as the client library.
 
@@ -34,6 +35,7 @@ mod shelf;
 mod sleepers;
 mod transfers;
 mod turns;
+mod unsaved;
 mod watchdogs;
 mod worker;
 

@@ -40,6 +40,9 @@ pub enum Key {
 
 /// Keeps what was read or written most recently. So a file that all tasks read is fetched once, and one that was written
 /// here a moment ago is not fetched at all.
+///
+/// Most files are read once, and a busy worker writes a cacheful in a second. So an entry's [`Use`] says how long it stays,
+/// as in a segmented LRU (Karedla, Love and Wherry, 1994).
 #[derive(Clone)]
 pub struct Cache {
     capacity: usize,
@@ -48,24 +51,97 @@ pub struct Cache {
 
 type Fetch = BoxFuture<'static, Result<Bytes, Arc<Error>>>;
 
+#[derive(Clone, Copy)]
+enum Use {
+    /// It was written here, or fetched for a task that waits.
+    Unread,
+    Once,
+    Often,
+}
+
+impl Use {
+    const ALL: [Use; 3] = [Use::Unread, Use::Once, Use::Often];
+
+    /// How fast an entry ages.
+    fn pace(self) -> u64 {
+        match self {
+            Use::Unread => 4,
+            Use::Once => 16,
+            Use::Often => 1,
+        }
+    }
+
+    fn next(self) -> Use {
+        if matches!(self, Use::Unread) { Use::Once } else { Use::Often }
+    }
+}
+
 struct Entries {
-    by_key: LruCache<Key, Bytes>,
+    /// For each [`Use`], the entries with the `clock` at which they were last touched.
+    segments: [LruCache<Key, (Bytes, u64)>; 3],
     bytes: usize,
+    /// Counts the bytes that have ever been added.
+    clock: u64,
     /// The fetches that are under way. One ends when no task waits for it any more.
     fetches: HashMap<Key, WeakShared<Fetch>>,
 }
 
+impl Entries {
+    fn find(&self, key: &Key) -> Option<(Use, &Bytes)> {
+        Use::ALL.into_iter().find_map(|it| Some((it, &self.segments[it as usize].peek(key)?.0)))
+    }
+
+    fn remove(&mut self, key: &Key) -> Option<Bytes> {
+        let (bytes, _) = self.segments.iter_mut().find_map(|segment| segment.pop(key))?;
+        self.bytes -= cost(&bytes);
+        Some(bytes)
+    }
+
+    fn put(&mut self, key: Key, bytes: Bytes, used: Use) {
+        self.bytes += cost(&bytes);
+        self.segments[used as usize].put(key, (bytes, self.clock));
+    }
+
+    fn read(&mut self, key: &Key) -> Option<Bytes> {
+        if let Some((bytes, touched)) = self.segments[Use::Often as usize].get_mut(key) {
+            *touched = self.clock;
+            return Some(bytes.clone());
+        }
+        let (used, bytes) = (self.find(key)?.0, self.remove(key)?);
+        self.put(*key, bytes.clone(), used.next());
+        Some(bytes)
+    }
+
+    fn oldest(&self) -> Option<Key> {
+        let age = |used: Use| {
+            let (key, (_, touched)) = self.segments[used as usize].peek_lru()?;
+            Some(((self.clock - touched) * used.pace(), *key))
+        };
+        Use::ALL.into_iter().filter_map(age).max_by_key(|&(age, _)| age).map(|(_, key)| key)
+    }
+}
+
 impl Cache {
     pub fn new(capacity: usize) -> Cache {
-        let entries = Entries { by_key: LruCache::unbounded(), bytes: 0, fetches: HashMap::new() };
+        let entries = Entries {
+            segments: Use::ALL.map(|_| LruCache::unbounded()),
+            bytes: 0,
+            clock: 0,
+            fetches: HashMap::new(),
+        };
         Cache { capacity, entries: Arc::new(Mutex::new(entries)) }
     }
 
+    /// Counts as a use.
     pub fn get(&self, key: &Key) -> Option<Bytes> {
-        self.entries().by_key.get(key).cloned()
+        self.entries().read(key)
     }
 
-    /// Gives the cached bytes, or else fetches them once, however many tasks want them meanwhile.
+    pub fn peek(&self, key: &Key) -> Option<Bytes> {
+        self.entries().find(key).map(|(_, bytes)| bytes.clone())
+    }
+
+    /// Gives the cached bytes, or else fetches them once, however many tasks want them meanwhile. It is no use of them.
     pub async fn get_or_fetch(
         &self,
         key: Key,
@@ -73,7 +149,7 @@ impl Cache {
     ) -> Result<Bytes> {
         let shared: Shared<Fetch> = {
             let mut entries = self.entries();
-            if let Some(bytes) = entries.by_key.get(&key) {
+            if let Some((_, bytes)) = entries.find(&key) {
                 return Ok(bytes.clone());
             }
             let under_way = entries.fetches.get(&key).and_then(WeakShared::upgrade);
@@ -91,14 +167,13 @@ impl Cache {
     /// `bytes` must not be a small part of a large buffer, all of which it would keep alive.
     pub fn insert(&self, key: Key, bytes: Bytes) {
         let mut entries = self.entries();
-        entries.bytes += cost(&bytes);
-        if let Some(replaced) = entries.by_key.put(key, bytes) {
-            entries.bytes -= cost(&replaced);
-        }
+        entries.remove(&key);
+        entries.clock += cost(&bytes) as u64;
+        entries.put(key, bytes, Use::Unread);
         while entries.bytes > self.capacity
-            && let Some((_, evicted)) = entries.by_key.pop_lru()
+            && let Some(oldest) = entries.oldest()
         {
-            entries.bytes -= cost(&evicted);
+            entries.remove(&oldest);
         }
     }
 
@@ -117,8 +192,7 @@ impl Stash for Cache {
     }
 
     fn take(&self, place: Place) -> Option<Bytes> {
-        let mut entries = self.entries();
-        entries.by_key.pop(&Key::Written(place)).inspect(|bytes| entries.bytes -= cost(bytes))
+        self.entries().remove(&Key::Written(place))
     }
 }
 
@@ -239,6 +313,25 @@ mod tests {
         }
         let kept: Vec<_> = (0..100).filter(|&block| cache.get(&key(block)).is_some()).collect();
         assert_eq!(kept, [0, 98, 99]);
+    }
+
+    #[test]
+    fn what_is_read_often_or_has_yet_to_be_read_outlasts_what_was_read_once() {
+        let key = |block| Key::Block { upload: UploadId(1), linked_at: Time(1), block };
+        let cache = Cache::new(20 * (1000 + ENTRY_BYTES));
+        let add = |block, reads| {
+            cache.insert(key(block), vec![0; 1000].into());
+            (0..reads).for_each(|_| assert!(cache.get(&key(block)).is_some()));
+        };
+        let kept = || [0, 1].map(|block| cache.peek(&key(block)).is_some());
+        add(0, 2);
+        add(1, 0);
+        (2..50).for_each(|block| add(block, 1));
+        assert_eq!(kept(), [true, true]);
+        (50..200).for_each(|block| add(block, 1));
+        assert_eq!(kept(), [true, false]);
+        (200..400).for_each(|block| add(block, 1));
+        assert_eq!(kept(), [false, false]);
     }
 
     #[test]

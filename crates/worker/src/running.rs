@@ -130,6 +130,13 @@ impl Task for Running {
         self.programs.as_deref().is_some_and(|it| it.standing.stays.load(Ordering::Relaxed))
     }
 
+    fn vacate(&mut self) {
+        if let Some((observer, lease)) = self.observed.as_deref_mut() {
+            observer.vacated(lease);
+            lease.slots = 0;
+        }
+    }
+
     fn hold(&mut self) {
         self.set_held(true);
         self.observed.iter().filter(|it| it.0.hears_of_holds()).for_each(|it| it.0.stopped(&it.1));

@@ -1,4 +1,4 @@
-//! Where the large inputs and outputs of programs and functions are checked, encrypted and sent.
+//! Where large inputs and outputs are checked, encrypted and sent.
 //!
 //! A worker has one thread, which moves only about 200 MB a second to three holders and back. A connection stays with the
 //! runtime on which it was first needed, so it is enough to begin each transfer on other threads.
@@ -8,9 +8,19 @@ use std::pin::pin;
 use tablestack_client::task::Owned;
 use tokio::runtime::Handle;
 
-/// The default is the worker's own thread.
-#[derive(Clone, Copy, Default)]
-pub struct Transfers(pub Option<fn() -> Option<Handle>>);
+#[derive(Clone, Copy)]
+pub struct Transfers {
+    /// Gives the process's runtime for transfers, which has so many threads.
+    pub runtime: fn(threads: usize) -> Option<Handle>,
+    pub threads: usize,
+}
+
+/// The worker's own thread.
+impl Default for Transfers {
+    fn default() -> Transfers {
+        Transfers { runtime: |_| None, threads: 0 }
+    }
+}
 
 impl Transfers {
     pub(crate) fn spawn<T: Send + 'static>(
@@ -27,7 +37,7 @@ impl Transfers {
     }
 
     fn within<T>(self, work: impl FnOnce() -> T) -> T {
-        let runtime = self.0.and_then(|find| find());
+        let runtime = (self.runtime)(self.threads);
         let _entered = runtime.as_ref().map(Handle::enter);
         work()
     }

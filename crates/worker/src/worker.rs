@@ -1,7 +1,7 @@
 //! One worker's loop. It tells the ledger what has happened, and sends the exchanges that the ledger
 //! says are due.
 
-use crate::attempt::{Attempt, Ending, Workshop, prefetch};
+use crate::attempt::{Attempt, Ending, Workshop, is_worth_prefetching, prefetch};
 use crate::exchanges::{Exchanges, RENEWAL_PATIENCE};
 use crate::host::{Host, Lease};
 use crate::ledger::{Dispatch, Identity, Ledger};
@@ -22,7 +22,6 @@ use tablestack_client::{Client, Envelope, Error, Push};
 use tablestack_protocol::exchange::{Assignment, Assignments, Exchange, SessionProof, SessionRefusal};
 use tablestack_protocol::limits::{HEARTBEAT, SELF_FENCE};
 use tablestack_protocol::resources::Equipment;
-use tablestack_protocol::tasks::Kind;
 use tablestack_protocol::{LeaseId, PartitionId, Refusal, SessionId, codec, shared};
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, yield_now};
@@ -239,9 +238,9 @@ impl Worker {
         let waits = |&lease_id: &_| !self.workshop.watchdogs.has_begun(assignments.session, lease_id);
         assignments.cancelled.extend(assignments.withdrawn.drain(..).filter(waits));
         let (session, from) = (assignments.session, assignments.from);
-        let has_programs = assignments.assignments.iter().any(|it| Kind::of(&it.work) == Some(Kind::Exec));
+        let may_prefetch = assignments.assignments.iter().any(is_worth_prefetching);
         self.ledger.on_assignments(assignments, now);
-        if has_programs {
+        if may_prefetch {
             self.start_waiting(now);
             while self.prefetches.try_join_next().is_some() {}
             let new = self.ledger.waiting(session).filter(|task| task.lease_id >= from);

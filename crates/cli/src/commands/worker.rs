@@ -1,7 +1,7 @@
 //! `tablestack worker`
 //!
 //! Each thread runs some of the workers on a runtime of its own, so a worker, its tasks and its
-//! connections never wake another thread. Only the large files of programs and functions are moved by others.
+//! connections never wake another thread. Only large files are moved by others.
 
 use super::keeper::Programs;
 use crate::equipment::{EquipmentFlags, Machine};
@@ -15,7 +15,7 @@ use futures::{FutureExt, TryFutureExt};
 use std::future::pending;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::pin::pin;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{io, thread};
 use tablestack_client::{Client, Error};
@@ -166,11 +166,17 @@ impl Args {
             cache_bytes: (self.cache as usize) << 20,
             buffer_bytes: (self.buffer.get() as usize) << 20,
             drain: self.drain,
-            transfers: Transfers(Some(transfer_threads)),
+            transfers: Transfers { runtime: transfer_threads, threads: self.transfer_threads() },
             programs: self.programs.at_a_time,
             python: Some(self.programs.python()),
             ..Settings::new(&self.name.clone().unwrap_or_else(machine), self.slots.get())
         }
+    }
+
+    /// Half of the cores, since a holder mostly shares them, but as many as the workers have.
+    fn transfer_threads(&self) -> usize {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        (cores / 2).min(MOST_TRANSFER_THREADS).max(self.threads())
     }
 
     fn threads(&self) -> usize {
@@ -197,14 +203,14 @@ async fn wait_for_cluster(global: &Global) -> anyhow::Result<Client> {
     }
 }
 
-/// They are started by the first large file of a program or function.
-fn transfer_threads() -> Option<Handle> {
-    static THREADS: LazyLock<Option<Runtime>> = LazyLock::new(|| {
-        let count = thread::available_parallelism().map_or(1, usize::from).min(MOST_TRANSFER_THREADS);
+/// They are started by the first large file.
+fn transfer_threads(count: usize) -> Option<Handle> {
+    static THREADS: OnceLock<Option<Runtime>> = OnceLock::new();
+    let start = || {
         let mut builder = runtime::Builder::new_multi_thread();
         builder.worker_threads(count).thread_name("transfers").enable_all().build().ok()
-    });
-    THREADS.as_ref().map(|threads| threads.handle().clone())
+    };
+    THREADS.get_or_init(start).as_ref().map(|threads| threads.handle().clone())
 }
 
 fn one_thread() -> io::Result<Runtime> {

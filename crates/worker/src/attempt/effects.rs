@@ -116,9 +116,11 @@ impl Draft {
 impl Attempt {
     /// Waits for the memory to write files and messages of these sizes. Call it once, after all inputs are read.
     pub async fn make_room(&mut self, sizes: impl Iterator<Item = u64>) {
-        let (mut blob_bytes, mut uploaded, mut all) = (0, 0u64, 0u64);
+        let (mut blob_bytes, mut uploaded, mut all, mut for_holders) = (0, 0u64, 0u64, 0u64);
+        let largest_in_blob = self.largest_file_in_blob();
         for size in sizes {
             all = all.saturating_add(size);
+            for_holders = for_holders.saturating_add(if size > largest_in_blob { size } else { 0 });
             if size <= MAX_BLOB_CONTENT_BYTES as u64 {
                 blob_bytes = (blob_bytes + size as usize).min(2 * CALL_BYTES);
             } else {
@@ -130,6 +132,7 @@ impl Attempt {
         }
         self.draft.room =
             self.workshop.host.budget.reserve(self.partition, blob_bytes + uploaded as usize).await;
+        self.begin_saving(for_holders);
     }
 
     /// Keeps what a program has printed, whatever the attempt's outcome.

@@ -1,7 +1,7 @@
 //! An attempt that has nothing left to do but to keep its slots until its time is up.
 
 use super::Workshop;
-use super::stopwatch::{Reading, Stopwatch};
+use super::stopwatch::{Reading, Stopwatch, least_of};
 use crate::piece::Piece;
 use std::time::Duration;
 use tablestack_client::Client;
@@ -23,8 +23,7 @@ pub struct Ending {
 }
 
 impl Ending {
-    /// Notes in the report how long the work has taken so far, and returns how much longer it must. That is by the
-    /// cluster's clock or this machine's, whichever runs slower.
+    /// Notes in the report how long the work has taken so far, and returns how much longer it must.
     pub fn remaining(&mut self, client: &Client) -> Duration {
         let reading = self.stopwatch.map(|it| it.read(client)).or_else(|| self.worked.as_deref().cloned());
         let Some((mut worked, mut span)) = reading else { return Duration::ZERO };
@@ -34,7 +33,7 @@ impl Ending {
         }
         (worked.usage, worked.input_bytes) = (self.usage.as_deref().copied(), self.input_bytes);
         self.piece.report.worked = Some(worked);
-        let took = Duration::from_micros(worked.micros).min(span.end - span.start);
+        let took = least_of(&(worked, span.clone()));
         (self.piece.receipt.span, self.piece.receipt.length) = (Some(span), self.length);
         self.length.saturating_sub(took)
     }

@@ -8,7 +8,6 @@
 use super::read_ahead::ReadAhead;
 use super::{Attempt, AttemptError, Turn, WINDOW_BYTES, Workshop};
 use crate::memory::{Key, Room};
-use crate::transfers::Transfers;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -138,7 +137,6 @@ impl Attempt {
         };
         let inputs = mail.iter().map(body).chain(mem::take(&mut self.assignment.inputs)).collect();
         Reader {
-            transfers: self.transfers(),
             workshop: &self.workshop,
             partition: self.partition,
             inputs,
@@ -153,12 +151,8 @@ impl Attempt {
     pub fn stream_range(&self, striped: Arc<Striped>, range: Range<u64>) -> BoxStream<'_, Result<Bytes>> {
         const BLOCK: u64 = BLOCK_BYTES as u64;
         let numbers = if range.is_empty() { 0..0 } else { range.start / BLOCK..range.end.div_ceil(BLOCK) };
-        let ahead = ReadAhead::new(
-            &self.workshop,
-            self.client().clone(),
-            self.transfers(),
-            [(striped, numbers.clone())].into(),
-        );
+        let ahead =
+            ReadAhead::new(&self.workshop, self.client().clone(), [(striped, numbers.clone())].into());
         let blocks = stream::unfold(ahead, |mut ahead| async move { Some((ahead.next().await?, ahead)) });
         let cut = move |(number, block): (u64, Result<Bytes>)| {
             let within = |offset: u64| offset.saturating_sub(number * BLOCK).min(BLOCK) as usize;
@@ -171,7 +165,6 @@ impl Attempt {
     pub fn reader_of(&mut self, inputs: VecDeque<Input>) -> Reader<'_> {
         let keys = VecDeque::new();
         Reader {
-            transfers: self.transfers(),
             workshop: &self.workshop,
             partition: self.partition,
             inputs,
@@ -185,7 +178,6 @@ impl Attempt {
 
 pub struct Reader<'a> {
     workshop: &'a Workshop,
-    transfers: Transfers,
     /// The task's own.
     partition: PartitionId,
     inputs: VecDeque<Input>,
@@ -328,12 +320,7 @@ impl Reader<'_> {
         let unasked = files().map(|file| (file.clone(), 0..file.blocks())).collect();
         self.room =
             self.workshop.host.budget.reserve(self.partition, large_bytes as usize + small_bytes).await;
-        self.ahead = Some(Box::new(ReadAhead::new(
-            self.workshop,
-            self.workshop.client.hasty(),
-            self.transfers,
-            unasked,
-        )));
+        self.ahead = Some(Box::new(ReadAhead::new(self.workshop, self.workshop.client.hasty(), unasked)));
     }
 }
 

@@ -19,7 +19,7 @@ mod stopwatch;
 pub use ending::Ending;
 pub use inputs::Reader;
 pub use live_log::saving;
-pub use prefetch::prefetch;
+pub use prefetch::{is_worth_prefetching, prefetch};
 
 use crate::host::Host;
 use crate::kinds;
@@ -28,6 +28,7 @@ use crate::piece::Piece;
 use crate::sandbox::{GPU_VARIABLES, MEMORY_VARIABLE, Sandbox, SandboxError, Sandboxes, Watchdog};
 use crate::transfers::Transfers;
 use crate::turns::{Claim, Standing};
+use crate::unsaved::Saving;
 use crate::watchdogs::Watchdogs;
 use effects::Draft;
 use futures::FutureExt;
@@ -40,7 +41,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
-use stopwatch::{Reading, Stopwatch};
+use stopwatch::{Reading, Stopwatch, least_of};
 use tablestack_client::{Client, Error};
 use tablestack_protocol::exchange::{
     Assignment, Blame, LeaseProof, Outcome, Probation, SessionProof, Unanswered,
@@ -120,6 +121,8 @@ pub struct Attempt {
     worked: Option<Box<Reading>>,
     /// The least time that the work is to take.
     length: Duration,
+    /// Set once its work is over, if it has outputs for holders.
+    saving: Option<Box<Saving>>,
 }
 
 /// Why an attempt has no result.
@@ -202,6 +205,7 @@ impl Attempt {
             stopwatch: None,
             worked: None,
             length: Duration::ZERO,
+            saving: None,
         }
     }
 
@@ -209,9 +213,8 @@ impl Attempt {
         self.workshop.host.clone()
     }
 
-    /// The built-in kinds stay on their worker's thread, since a process has many workers for them.
     fn transfers(&self) -> Transfers {
-        if self.live_log.is_some() { self.workshop.host.settings.transfers } else { Transfers::default() }
+        self.workshop.host.settings.transfers
     }
 
     fn proof(&self) -> LeaseProof {
@@ -239,10 +242,22 @@ impl Attempt {
         self.stopwatch = Some(Stopwatch::start(&self.workshop.client));
     }
 
-    /// Leaves its slots to the next task, while it saves what its work has made. It keeps its memory and resources.
+    /// Notes that its work is over, and has left so many bytes for holders.
+    pub fn begin_saving(&mut self, bytes: u64) {
+        self.saving = (bytes > 0).then(|| Box::new(self.workshop.host.unsaved.begin(bytes)));
+    }
+
+    /// Whether its report must wait for holders.
+    pub fn is_saving(&self) -> bool {
+        self.saving.is_some()
+    }
+
+    /// Leaves its slots to the next task while it saves what its work has made, unless [too much](crate::unsaved) is unsaved.
+    /// It keeps its memory and resources.
     pub fn vacate(&mut self) {
-        if let Some(stopwatch) = self.stopwatch.take() {
-            self.worked = Some(Box::new(stopwatch.read(&self.workshop.client)));
+        let Some(reading) = self.stopwatch.map(|it| it.read(&self.workshop.client)) else { return };
+        if least_of(&reading) >= self.length && self.saving.as_mut().is_none_or(|it| it.admit()) {
+            (self.stopwatch, self.worked) = (None, Some(Box::new(reading)));
             let _ = self.workshop.vacancies.send((self.session_proof.session, self.assignment.lease_id));
         }
     }
@@ -351,6 +366,9 @@ impl Attempt {
             outcome => outcome,
         };
         let outcome = self.draft.await_earlier_part().await.and(outcome);
+        if let Some(saving) = self.saving.take().filter(|_| outcome.is_ok()) {
+            saving.succeed();
+        }
         if outcome.is_err() {
             self.draft.discard();
             // An attempt that fails drops its interpreter.

@@ -109,7 +109,7 @@ impl Attempt {
         self.link(path, NewContent::Empty, LISTED_BLOCK_BYTES, replace).await
     }
 
-    fn largest_file_in_blob(&self) -> u64 {
+    pub(super) fn largest_file_in_blob(&self) -> u64 {
         match self.workshop.has_separate_holders.load(Ordering::Relaxed) {
             true => SMALLEST_HELD_BYTES as u64 - 1,
             false => MAX_BLOB_CONTENT_BYTES as u64,

@@ -1,4 +1,4 @@
-//! Fetching the inputs of programs that wait in a reserve, into the process's cache.
+//! Fetching the inputs of tasks that wait in a reserve, into the process's cache.
 //!
 //! Nothing depends on it: an attempt fetches whatever it does not find there, and meets any error itself.
 
@@ -15,15 +15,23 @@ use tablestack_protocol::content::{Content, Extent};
 use tablestack_protocol::exchange::Assignment;
 use tablestack_protocol::tasks::Kind;
 
-/// Returns the fetch, unless these tasks lack nothing. A function, or a program that may be reused, might not read its
-/// inputs. An input that is larger than a window is left to the attempt, which may find it on its machine's disk.
+/// A function, or a program that may be reused, might not read its inputs. A built-in kind reads small ones while it sleeps.
+pub fn is_worth_prefetching(task: &Assignment) -> bool {
+    match Kind::of(&task.work) {
+        Some(Kind::Exec) => !task.reuses,
+        Some(Kind::Sim) => task.inputs.iter().any(|input| matches!(input.content, Content::Large(_))),
+        _ => false,
+    }
+}
+
+/// Returns the fetch, unless these tasks lack nothing. An input that is larger than a window is left to the attempt, which may find it on its machine's disk.
 pub fn prefetch<'a>(
     workshop: &Arc<Workshop>,
     tasks: impl Iterator<Item = &'a Assignment>,
 ) -> Option<BoxFuture<'static, ()>> {
     let host = &workshop.host;
-    let programs = tasks.filter(|task| !task.reuses && Kind::of(&task.work) == Some(Kind::Exec));
-    let inputs = programs.flat_map(|task| &task.inputs).filter(|input| input.bytes.is_none());
+    let inputs = tasks.filter(|task| is_worth_prefetching(task)).flat_map(|task| &task.inputs);
+    let inputs = inputs.filter(|input| input.bytes.is_none());
     let (mut small, mut large, mut seen, mut room) = (Vec::new(), Vec::new(), HashSet::new(), Vec::new());
     for input in inputs.filter(|input| input.content.size() <= WINDOW_BYTES) {
         let key = match &input.content {
@@ -31,7 +39,7 @@ pub fn prefetch<'a>(
             Content::Small { partition, extent } => Key::Small(*partition, *extent),
             Content::Large(file) => Key::Block { upload: file.upload, linked_at: file.linked_at, block: 0 },
         };
-        if !seen.insert(key) || host.cache.get(&key).is_some() {
+        if !seen.insert(key) || host.cache.peek(&key).is_some() {
             continue;
         }
         let bytes = input.content.size() as u32;
@@ -47,8 +55,7 @@ pub fn prefetch<'a>(
     Some(Box::pin(async move {
         let large = large.into_iter().map(|file| {
             let blocks = VecDeque::from([(file.clone(), 0..file.blocks())]);
-            let mut ahead =
-                ReadAhead::new(&workshop, workshop.client.hasty(), workshop.host.settings.transfers, blocks);
+            let mut ahead = ReadAhead::new(&workshop, workshop.client.hasty(), blocks).for_later();
             async move { while let Some(Ok(_)) = ahead.next().await {} }
         });
         join(join_all(large), fetch_small(&workshop, &small)).await;

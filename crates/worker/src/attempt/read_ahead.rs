@@ -31,8 +31,9 @@ pub(super) struct ReadAhead {
     /// The reader of the first of those files.
     source: Option<Arc<Blocks>>,
     /// Each fetch with its share of the window.
-    fetches: VecDeque<(u64, Fetch)>,
+    fetches: VecDeque<(Key, u64, Fetch)>,
     window_used: u64,
+    is_for_later: bool,
 }
 
 impl ReadAhead {
@@ -40,10 +41,9 @@ impl ReadAhead {
     pub fn new(
         workshop: &Workshop,
         client: Client,
-        transfers: Transfers,
         unasked: VecDeque<(Arc<Striped>, Range<u64>)>,
     ) -> ReadAhead {
-        let cache = workshop.host.cache.clone();
+        let (cache, transfers) = (workshop.host.cache.clone(), workshop.host.settings.transfers);
         let mut ahead = ReadAhead {
             cache,
             client,
@@ -52,16 +52,26 @@ impl ReadAhead {
             source: None,
             fetches: VecDeque::new(),
             window_used: 0,
+            is_for_later: false,
         };
         ahead.fill_window();
         ahead
     }
 
+    /// The blocks are only to be put into the cache, and so do not count as read there.
+    pub fn for_later(self) -> ReadAhead {
+        ReadAhead { is_for_later: true, ..self }
+    }
+
     pub async fn next(&mut self) -> Option<Result<Bytes>> {
         self.fill_window();
-        let (share, fetch) = self.fetches.pop_front()?;
+        let (key, share, fetch) = self.fetches.pop_front()?;
         self.window_used -= share;
-        Some(fetch.await)
+        let bytes = fetch.await;
+        if !self.is_for_later {
+            self.cache.get(&key);
+        }
+        Some(bytes)
     }
 
     fn fill_window(&mut self) {
@@ -77,7 +87,7 @@ impl ReadAhead {
             }
             numbers.start += 1;
             let key = Key::Block { upload: striped.upload, linked_at: striped.linked_at, block };
-            let fetch = match self.cache.get(&key) {
+            let fetch = match self.cache.peek(&key) {
                 Some(bytes) => Either::Left(future::ok(bytes)),
                 None => {
                     let new = || Arc::new(Blocks::new(&self.client, striped.clone()));
@@ -87,7 +97,7 @@ impl ReadAhead {
                 }
             };
             self.window_used += share;
-            self.fetches.push_back((share, fetch));
+            self.fetches.push_back((key, share, fetch));
         }
     }
 }

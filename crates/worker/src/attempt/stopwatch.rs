@@ -6,6 +6,7 @@
 //! That holds for a clock that has run ahead too, since the steady time waits for the stores'.
 
 use std::ops::Range;
+use std::time::Duration;
 use tablestack_client::Client;
 use tablestack_protocol::Time;
 use tablestack_protocol::exchange::Worked;
@@ -16,6 +17,11 @@ const LEAP: u32 = 2;
 
 /// The work so far, and its span by the machine's own clock.
 pub type Reading = (Worked, Range<Instant>);
+
+/// How long the work has taken by the cluster's clock or this machine's, whichever runs slower.
+pub fn least_of((worked, span): &Reading) -> Duration {
+    Duration::from_micros(worked.micros).min(span.end - span.start)
+}
 
 #[derive(Clone, Copy)]
 pub struct Stopwatch {

@@ -42,6 +42,9 @@ pub async fn write_outputs(
     }
     let sizes = writes.iter().map(|write| write.1).chain(sends.iter().copied().map(u64::from));
     attempt.make_room(sizes).await;
+    if attempt.is_saving() {
+        attempt.vacate();
+    }
 
     for (index, (path, size)) in (0..).zip(writes) {
         let mut bytes = derive(result, b'f', index);

@@ -167,6 +167,10 @@ impl<'a> Values<'a> {
             Returned::Held { size, source, _room } => (size, source, _room),
         };
         attempt.write_no_more_while_working();
+        if size > MAX_BLOB_CONTENT_BYTES as u64 {
+            attempt.begin_saving(size);
+            attempt.vacate();
+        }
         match source {
             Source::Blocks(blocks) => Ok(save(attempt, size, stream::iter(blocks).map(Ok).boxed()).await?.0),
             Source::File(file) => Box::pin(self.save_file(attempt, size, file)).await,

@@ -22,8 +22,8 @@ pub async fn run(attempt: &mut Attempt, sleep_ms: u64, outputs: Outputs) -> Resu
     if sleep_ms > 0 && (attempt.assignment.poison || !are_petty(&outputs)) {
         asleep.await;
     }
-    Box::pin(write_outputs(attempt, &result, outputs)).await?;
     attempt.last_at_least(length);
+    Box::pin(write_outputs(attempt, &result, outputs)).await?;
     Ok(Outcome::Done { result })
 }
 

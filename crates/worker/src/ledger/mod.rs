@@ -73,6 +73,8 @@ pub trait Task {
     fn stays_for_turn(&self) -> bool {
         false
     }
+    /// It goes on without its slots.
+    fn vacate(&mut self) {}
     /// Pauses the task until it is resumed.
     fn hold(&mut self);
     fn resume(&mut self);
@@ -268,6 +270,10 @@ impl<T: Task> Ledger<T> {
     pub fn vacate(&mut self, session: SessionId, lease_id: LeaseId, now: Instant) {
         if let Some((slots, held)) = self.session(session).and_then(|session| session.vacate(lease_id, now)) {
             self.pace.note_end(slots, held, now);
+            // No report may leave for a while, and the partition takes the slots for busy.
+            if let Some(current) = self.sessions.last_mut().filter(|it| it.is_current() && it.seems_full()) {
+                current.has_news(now);
+            }
         }
     }
 
@@ -370,7 +376,7 @@ impl<T: Task> Ledger<T> {
         let more = self.to_lend(position);
         let has_later_stay = self.has(self.last_stay) || self.needs_a_stay();
         let widest_elsewhere = self.sessions[..position].iter().flat_map(Session::running_widths).max();
-        let vacated: u64 = self.sessions.iter().map(|session| session.vacated).sum();
+        let vacated: u64 = self.sessions.iter().map(Session::vacancies).sum();
         let has_programs_ahead = self.has_programs_ahead();
         let may_gather = self.pace.are_tasks_long() || self.is_far_ahead();
         self.ample_reserve = self.pace.reserve(self.identity.slots, GATHER, now);

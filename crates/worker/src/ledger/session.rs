@@ -53,7 +53,7 @@ pub struct Session<T> {
     /// The slots that the running tasks occupy.
     busy: u32,
     /// The slots that tasks have vacated, which the rows count until those tasks are reported.
-    pub vacated: u64,
+    vacated: u64,
     /// The memory and resources that the running tasks need.
     pub busy_amounts: Amounts,
     unsent: VecDeque<Piece>,
@@ -202,7 +202,22 @@ impl<T: Task> Session<T> {
         if self.is_given_up() { self.busy() } else { self.lent.saturating_sub(self.released) }
     }
 
-    /// The same of memory and resources.
+    /// By how much its vacated slots enlarge the current session's reserve. Of an earlier session's, only those count
+    /// that it has yet to release.
+    pub fn vacancies(&self) -> u64 {
+        if self.is_current() {
+            self.vacated
+        } else {
+            self.vacated.min(self.held().saturating_sub(self.busy()))
+        }
+    }
+
+    /// Whether its rows show no free slot, though no task waits here.
+    pub fn seems_full(&self) -> bool {
+        self.busy() + self.vacated >= self.held() && self.waiting().next().is_none()
+    }
+
+    /// The memory and resources that a task of this session does or could yet hold.
     pub fn held_amounts(&self) -> Amounts {
         let lent = if self.is_given_up() { Amounts::NONE } else { self.lent_amounts.clone() };
         lent.minus(&self.released_amounts).at_least(&self.busy_amounts)
@@ -399,8 +414,9 @@ impl<T: Task> Session<T> {
 
     /// Frees the slots of a task that goes on without them. Returns them, and for how long it held them.
     pub fn vacate(&mut self, lease_id: LeaseId, now: Instant) -> Option<(u32, Duration)> {
-        let Started { slots, since, .. } = self.running.get_mut(&lease_id)?;
+        let Started { task, slots, since, .. } = self.running.get_mut(&lease_id)?;
         let held = now - since.take()?;
+        task.vacate();
         self.busy -= *slots;
         self.vacated += u64::from(*slots);
         Some((*slots, held))

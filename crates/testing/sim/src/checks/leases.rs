@@ -95,6 +95,12 @@ impl Observer for Watcher {
         running.push(Running { place: self.place, lease: lease.clone(), superseded: false });
     }
 
+    fn vacated(&self, lease: &Lease) {
+        count("worker: saved without slots");
+        let running = &mut lock(&self.leases.0).running;
+        running.iter_mut().filter(|it| it.lease == *lease).for_each(|it| it.lease.slots = 0);
+    }
+
     fn stopped(&self, lease: &Lease) {
         let State { running, paused_until, .. } = &mut *lock(&self.leases.0);
         for stopped in running.extract_if(.., |it| it.lease == *lease) {

@@ -2,7 +2,7 @@
 
 use super::{tell_with, with_tcp};
 use crate::Scenario;
-use crate::sim::Sim;
+use crate::sim::{Sim, os};
 use crate::workers::Workers;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
@@ -32,6 +32,43 @@ async fn run(sim: &Arc<Sim>, client: &Client, tasks: impl Iterator<Item = Value>
     let job = submit(client, "job", file.as_bytes(), Pace::default()).await.unwrap();
     client.jobs().wait(&job, |_| {}).await.unwrap();
     client.jobs().get("job").await.unwrap()
+}
+
+/// Runs tasks of 100 ms, while a sync takes up to `sync_ms`. Returns the seconds, and the most leases that a worker had.
+async fn save_slowly(sim: &Arc<Sim>, client: &Client, tasks: u32, sync_ms: u64) -> (u64, usize) {
+    sim.world().holders.values_mut().for_each(|holder| holder.sync_ms = sync_ms);
+    let tasks = (0..tasks).map(|number| {
+        let mut task = task(&number.to_string(), None, BYTES);
+        task["sim"]["sleep_ms"] = 100.into();
+        task
+    });
+    let (began, mut most) = (sim.now(), 0);
+    let count_leases = async {
+        loop {
+            sleep(Duration::from_millis(50)).await;
+            let world = sim.world();
+            let sessions = world.work_databases().flat_map(|it| os(it).scheduler.sessions.iter());
+            most = sessions.fold(most, |most, (_, session)| session.leases.len().max(most));
+        }
+    };
+    tokio::select! { biased; _ = run(sim, client, tasks) => {}, () = count_leases => {} }
+    ((sim.now() - began).as_secs(), most)
+}
+
+#[test]
+fn tasks_save_without_their_slots() {
+    tell_with(machines, async |sim, client| {
+        let (seconds, leases) = save_slowly(sim, &client, 4000, 100).await;
+        assert!(seconds <= 6 && leases > 32, "{seconds} s, {leases} leases");
+    });
+}
+
+#[test]
+fn a_worker_that_saves_slowly_takes_hardly_more_tasks_than_it_has_slots() {
+    tell_with(machines, async |sim, client| {
+        let (_, leases) = save_slowly(sim, &client, 1000, 1500).await;
+        assert!(leases <= 48, "{leases} leases");
+    });
 }
 
 #[test]

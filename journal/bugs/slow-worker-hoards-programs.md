@@ -6,4 +6,6 @@
 
 **Cause,** as read at that commit. `worker/src/kinds/program_outputs.rs:48` frees the slot before the output is saved, and `ledger/mod.rs:377` asks for one more task for each. The cap of eight a slot holds only for each session. Stop vacating while saves lag behind.
 
-**Not fixed.** No attempt has been made yet. [The script](../../../checks/known/gray/slow-worker-hoards-programs.py) shows it.
+**Fix.** A task leaves its slots only while the bytes of all such tasks are within what its process has saved in the last half second ([the design](../saving-without-slots.md)).
+
+**Tests.** `the_bound_follows_what_is_really_saved`, and the simulator's story `a_worker_that_saves_slowly_takes_hardly_more_tasks_than_it_has_slots`. All kinds of task go through the one rule.
