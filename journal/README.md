@@ -165,6 +165,8 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Stripes](stripes.md) | One whole copy and a parity stripe | a model and the simulator |
 | [Crowds](crowds.md) | A file that all machines read is passed on by up to 256 holders | measured |
 | [Busy holders](busy-holders.md) | A writer's patience follows what all holders but the last take | measured |
+| [Batches](batches.md) | The blocks of many files share a request and a sync | measured |
+| [Ranks](ranks.md) | Zones take turns on the ring, so that all holders get as many pieces | measured |
 | [The bad night](bad-night.md) | One script for one machine or many, and what its first runs showed | measured |
 | [The bad night on a thousand nodes](bad-night-on-machines.md) | Why a full disk, a cold replica and a needed follower stalled partitions | measured in part |
 
@@ -235,6 +237,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Slurm's steps](slurm-steps.md) | They take turns for their job's CPUs, memory and GPUs | reasoning |
 | [Readers of a busy log](mount-readers-of-busy-logs.md) | A file that Linux may take for too long gives no more pages | rivals |
 | [A function's values](python-values.md) | Sealed files in memory, mapped by each task; small values come with their task | measured |
+| [Saving without slots](saving-without-slots.md) | Every kind of task leaves its slots while it saves, as far as its machine keeps up | measured |
 | [Short programs](short-programs.md) | A program's files move while others run | measured |
 | [A quiet store](quiet-store.md) | What it spends, and two changes that gained too little | measured |
 | [Whose output a URL is](claims-on-urls.md) | Each object's copy keeps its jobs' claims, and the commit orders them | reasoning |
