@@ -118,6 +118,17 @@ impl<T: Clone + Default> Array<T> {
     }
 }
 
+impl<T: Serialize + DeserializeOwned> Array<T> {
+    /// A snapshot for one look at these rows. What it unpacks of them is freed with it.
+    pub fn to_look_at(&self, rows: Range<u32>) -> Self {
+        let (mut branches, branch_of) =
+            (self.branches.clone(), |row: u32| row as usize / PAGE_ROWS / BRANCH_PAGES);
+        let wanted = branches.iter_mut().take(branch_of(rows.end) + 1).skip(branch_of(rows.start));
+        wanted.for_each(|branch| _ = branch.unshare());
+        Array { branches }
+    }
+}
+
 impl<T: Serialize> Serialize for Array<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut pages = serializer.serialize_seq(Some(self.pages()))?;

@@ -250,7 +250,7 @@ impl<C: Child> Branch<C> {
     }
 
     /// Takes copies of its own of all that is not unpacked, and returns about how much memory that would take unpacked.
-    fn unshare(&mut self) -> usize {
+    pub fn unshare(&mut self) -> usize {
         if self.0.children.get().is_none()
             && let Some(bundle) = self.bundle()
         {

@@ -7,6 +7,7 @@ use tablestack_tables::{
     Array, DeltaWriter, Glances, MemoryPages, Persist, Place, SWELLING_BYTES, Sample, Sink, Sweep, Swelling,
     Tree, View, weigh_unpacking,
 };
+use tablestack_wire::Format;
 use tablestack_wire::limits::MAX_PAGE_BYTES;
 
 thread_local!(static ALIVE: Cell<usize> = const { Cell::new(0) });
@@ -253,4 +254,19 @@ fn samples_see_every_row_whether_it_is_packed_or_not_and_unpack_none() {
             assert_eq!(pass(&changed).iter().zip(&of_packed).filter(|(one, other)| one != other).count(), 1);
         }
     }
+}
+
+#[test]
+fn a_heavy_row_unpacks_few_of_its_neighbours_though_they_came_in_an_older_format() {
+    let mut bags = Tree::<(u32, u32), Vec<u8>>::default();
+    let mut wave = |format: Format, number| {
+        format.during(|| {
+            Sweep::default().step(&mut bags, usize::MAX);
+            weigh_unpacking(|| (0..20).for_each(|to| bags.insert_heavy((to, number), vec![0; 8 << 10]))).1
+        })
+    };
+    let old = Vec::from_iter((0..100).map(|number| wave(Format(14), number)));
+    let new = Vec::from_iter((100..110).map(|number| wave(Format::CURRENT, number)));
+    assert!(new[9] < 20 * (100 << 10) && old[99] > 10 * new[9], "{old:?} {new:?}");
+    assert!(bags.iter().map(|row| row.0).eq((0..20).flat_map(|to| (0..110).map(move |number| (to, number)))));
 }

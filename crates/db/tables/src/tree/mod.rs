@@ -16,6 +16,7 @@ use search::search;
 use serde::ser::SerializeSeq;
 use serde::{Serialize, Serializer};
 use std::cmp::Ordering;
+use tablestack_wire::Format;
 
 /// The number of rows in a full leaf is part of the format, since replicas must cut their leaves alike. It follows from
 /// the size of a row, unless it is `PINNED`. So a tree whose rows get a new column is pinned to the number that it had.
@@ -25,6 +26,9 @@ pub struct Tree<K, V, const PINNED: usize = 0> {
     len: usize,
     finger: Finger,
 }
+
+/// A leaf takes no [heavy](Tree::insert_heavy) row once it has so many.
+const HEAVY_LEAF_ROWS: usize = 4;
 
 type Leaves<K, V> = Branch<(K, Leaf<K, V>)>;
 type Leaf<K, V> = Page<(K, V)>;
@@ -185,6 +189,18 @@ impl<K: Ord + Clone, V: Clone, const PINNED: usize> Tree<K, V, PINNED> {
                 None
             }
         }
+    }
+
+    /// Inserts a row that has kilobytes on the heap, into a leaf of few rows. Otherwise each such row would have a megabyte
+    /// of its neighbours unpacked, copied and saved again. Before format 15 leaves are cut as for any row.
+    pub fn insert_heavy(&mut self, key: K, value: V) {
+        while let (place, Err(_)) = self.find(&key)
+            && let rows @ HEAVY_LEAF_ROWS.. = self.rows(place).len()
+            && Format::in_force().has::<15>()
+        {
+            self.split(place, rows / 2);
+        }
+        self.insert(key, value);
     }
 
     pub fn get_or_insert_with(&mut self, key: &K, value: impl FnOnce() -> V) -> &mut V {

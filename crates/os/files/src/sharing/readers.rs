@@ -82,8 +82,8 @@ impl Files {
         }
         let lapsed =
             self.long_walkers.iter().filter(|(_, walker)| walker.heard_at + LINGER_TICKS <= txn.ticks());
-        for timestamp in Vec::from_iter(lapsed.map(|row| row.0)) {
-            self.long_walkers.remove(&timestamp);
+        for key in Vec::from_iter(lapsed.map(|row| row.0)) {
+            self.long_walkers.remove(&key);
         }
         self.drop_expired_bits();
         self.names.drop_old_revocations(DROPPED_A_TICK);

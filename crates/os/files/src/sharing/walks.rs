@@ -171,7 +171,7 @@ impl Files {
         let Some(parked) = self.parked.get_mut(&timestamp).filter(|parked| parked.looking > 0) else {
             return;
         };
-        self.long_walkers.get_mut(&timestamp).into_iter().for_each(|walker| walker.heard_at = txn.ticks());
+        parked.purpose.note_progress(&mut self.long_walkers, txn.ticks());
         parked.has_gaps |= !is_whole || self.names.has_expired(trail.serial);
         parked.trails.reserve_exact(parked.looking as usize);
         parked.trails.push(trail);

@@ -90,10 +90,10 @@ pub struct Files {
     /// Until this tick, a very large transaction keeps the partition's walks from expiring.
     #[since(12)]
     pub(crate) walks_kept_until: u64,
-    /// The very large transactions that have got further lately. Each keeps its walks from expiring, however old they are.
+    /// The very large starts and commits that have got further lately. Each keeps its walks from expiring, however old they are.
     #[since(15)]
-    #[table(key(..))]
-    pub(crate) long_walkers: Tree<TxnTimestamp, LongWalker>,
+    #[table(key(purpose_hash))]
+    pub(crate) long_walkers: Tree<u32, LongWalker>,
     /// Hashes of the names and paths that tasks have missed lately.
     pub(crate) missed: Recent,
     /// Hashes of the directories that were lent ahead lately, with their readers.

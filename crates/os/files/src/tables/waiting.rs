@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileOp, Node, VersionId};
 use tablestack_protocol::procedure::CallId;
-use tablestack_protocol::{Inode, JobId, LeaseId, PartitionId, Path, SessionId, Since, TaskNumber};
-use tablestack_tables::Row;
+use tablestack_protocol::{Inode, JobId, LeaseId, PartitionId, Path, SessionId, Since, TaskNumber, codec};
+use tablestack_tables::{Row, Tree};
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]
 pub struct Parked {
@@ -108,6 +108,22 @@ pub enum Purpose {
     Commit { session: SessionId, lease_id: LeaseId },
     /// The deletion of a temporary output.
     Removal { job: JobId, output: Temporary },
+}
+
+impl Purpose {
+    /// Its key among the [`LongWalker`]s, if it sends walks. One start may park several times, with a new timestamp each time.
+    pub(crate) fn walker(&self) -> Option<u32> {
+        matches!(self, Purpose::Start { .. } | Purpose::Commit { .. })
+            .then(|| codec::checksum(&codec::encode(self)))
+    }
+
+    pub(crate) fn note_progress(&self, long_walkers: &mut Tree<u32, LongWalker>, tick: u64) {
+        if !long_walkers.is_empty()
+            && let Some(walker) = self.walker().and_then(|key| long_walkers.get_mut(&key))
+        {
+            walker.heard_at = tick;
+        }
+    }
 }
 
 /// An output that its task has declared temporary.

@@ -110,10 +110,11 @@ impl Files {
         if is_large {
             self.walks_kept_until = heard_at + LINGER_TICKS;
         }
-        if let Some(walker) = self.long_walkers.get_mut(&timestamp) {
-            walker.heard_at = heard_at;
-        } else if is_large && txn.format().has::<15>() {
-            self.long_walkers.insert(timestamp, LongWalker { first_walk, heard_at });
+        parked.purpose.note_progress(&mut self.long_walkers, heard_at);
+        if let Some(walker) =
+            (is_large && txn.format().has::<15>()).then(|| parked.purpose.walker()).flatten()
+        {
+            self.long_walkers.get_or_insert_with(&walker, || LongWalker { first_walk, heard_at });
         }
         let may_prepare = !parked.borrows_all && changed.len() < MAX_INTENTS && unseen_from == 0 && !is_ahead;
         if may_prepare && let Some(intents) = self.prepare(txn, timestamp, &changed, &rows) {

@@ -6,9 +6,10 @@ use crate::sizes::{HERE, THERE};
 use tablestack_engine::Header;
 use tablestack_protocol::exchange::{Blame, Effects, Outcome};
 use tablestack_protocol::resources::Demand;
-use tablestack_protocol::tasks::{Backlog, NewTask, Spec, Submit, TaskState};
+use tablestack_protocol::tasks::{Backlog, ListTasks, NewTask, Spec, Submit, TaskFilter, TaskState};
 use tablestack_protocol::{Format, PartitionId, TaskNumber, TaskRef, Time, codec};
 use tablestack_scheduler::Part;
+use tablestack_tables::{Sweep, weigh_unpacking};
 
 const MANY: TaskNumber = 100_000;
 
@@ -99,6 +100,15 @@ fn a_wide_graph_is_skipped_without_a_queue_of_messages() {
         pass(&mut scenario, HERE, 0, false);
     }
     assert_eq!(count(&scenario, TaskState::Skipped), MANY);
+}
+
+#[test]
+fn a_search_for_failed_tasks_leaves_no_page_unpacked() {
+    let mut scenario = behind_one_task(DONE);
+    Sweep::default().step(&mut scenario.databases[HERE], usize::MAX);
+    let list = ListTasks { job: JOB, from: 0, filter: TaskFilter::InState(TaskState::Failed) };
+    let unpacked = [(); 2].map(|()| weigh_unpacking(|| scenario.databases[HERE].ask(&list).unwrap()).1);
+    assert!(unpacked[1] > unpacked[0] / 2, "{unpacked:?}");
 }
 
 #[test]

@@ -42,7 +42,8 @@ impl Query<Scheduler> for ListTasks {
             }),
         };
         let mut error_bytes = 0;
-        for (scanned, (number, task)) in part.tasks.iter_from(self.from).enumerate() {
+        let tasks = part.tasks.to_look_at(self.from..self.from.saturating_add(ROWS_SCANNED as TaskNumber));
+        for (scanned, (number, task)) in tasks.iter_from(self.from).enumerate() {
             if scanned == ROWS_SCANNED || page.tasks.len() == PAGE_ROWS || error_bytes >= PAGE_BYTES {
                 page.next = Some(number);
                 break;

@@ -90,7 +90,7 @@ impl Part {
         pending.arrived += 1;
         if pending.bag.is_full() {
             let (first, bag) = pending.close_bag();
-            self.bags.insert((number, first), bag);
+            self.bags.insert_heavy((number, first), bag);
         }
         task.prompt(at);
         self.unconsumed += 1;
@@ -104,7 +104,7 @@ impl Part {
         let consumed = pending.consumed;
         if pending.bag.count() > 0 {
             let (first, bag) = pending.close_bag();
-            self.bags.insert((number, first), bag);
+            self.bags.insert_heavy((number, first), bag);
         }
         let mut count = 0;
         let mut bytes = 0;

@@ -6,6 +6,7 @@
 
 use super::task::Task;
 use std::iter;
+use std::ops::Range;
 use tablestack_protocol::TaskNumber;
 use tablestack_tables::{Array, Portion, Tables, Tree};
 
@@ -70,6 +71,11 @@ impl TaskRows {
     /// In the order of their numbers.
     pub fn iter_from(&self, from: TaskNumber) -> impl Iterator<Item = (TaskNumber, &Task)> {
         merge(self.dense.iter_from(from), self.strays.iter_from(&from))
+    }
+
+    /// A snapshot for one look at these rows, which leaves them packed or evicted here.
+    pub(crate) fn to_look_at(&self, rows: Range<TaskNumber>) -> TaskRows {
+        TaskRows { dense: self.dense.to_look_at(rows), strays: self.strays.clone(), strayed: self.strayed }
     }
 
     /// The rows of one portion, in the order of their numbers.

@@ -6,10 +6,10 @@ use crate::cluster::{Cluster, seconds};
 use crate::{A, B, C, HOME};
 use std::collections::VecDeque;
 use tablestack_kernel::Os;
-use tablestack_protocol::cluster::OpenEpoch;
+use tablestack_protocol::cluster::{OpenEpoch, RaiseFormat};
 use tablestack_protocol::exchange::{Exchange, Outcome, Report};
 use tablestack_protocol::tasks::{CancelTask, NewTask, Spec, Submit};
-use tablestack_protocol::{Epoch, JobId, NodeId, PartitionId, TaskRef, codec};
+use tablestack_protocol::{Epoch, Format, JobId, NodeId, PartitionId, TaskRef, codec};
 use tablestack_replica::{Config, PeerMessage};
 
 /// One [bulky] call fills an entry, and a store applies such an entry in every other step.
@@ -123,6 +123,8 @@ fn leadership_leaves_a_store_whose_entries_are_slow_to_leave_it() {
 fn a_heartbeat_passes_the_skipping_of_many_tasks_however_many_ticks_are_in_flight() {
     const TASKS: u32 = 150_000;
     let (mut cluster, job) = (idle_worker(), JobId(1));
+    cluster.administer(RaiseFormat(Format::CURRENT));
+    cluster.run(seconds(1.0));
     for chunk in 0..TASKS / 1_000 {
         let numbers = chunk * 1_000..(chunk + 1) * 1_000;
         let spec = Spec { after: 1, ..Spec::default() };
