@@ -1,4 +1,4 @@
-//! The calls that wait for an entry, in one bounded queue for each [`Class`], and one for those
+//! The calls that wait for an entry, in one bounded queue for each [`Class`], one for other partitions' batches, and one for those
 //! that are in no hurry. Queues and entries are bounded in bytes, and a call counts as more if it is heavy.
 //!
 //! Only a couple of entries are in flight at once, so the busier a partition is, the more calls gather for the next
@@ -71,6 +71,8 @@ impl Queued {
 #[derive(Default)]
 pub(super) struct Queues {
     vital: Queue,
+    /// Other partitions' batches. They are vital too, but a crowd of senders must not keep the workers' reports waiting.
+    deliveries: Queue,
     unhurried: Queue,
     lookups: Queue,
     growth: Queue,
@@ -135,6 +137,7 @@ impl Queues {
     /// Like [`push`](Self::push), but the call waits until the queues are [made due](Self::make_due).
     pub fn gather(&mut self, cx: &Context, class: Class, call: Queued) -> Result<(), Refusal> {
         match class {
+            Class::Vital if matches!(call.caller, Caller::Stream(_)) => self.deliveries.push(cx, call),
             Class::Vital => self.vital.push(cx, call),
             Class::Lookup => self.lookups.push(cx, call),
             Class::Growth => self.growth.push(cx, call),
@@ -155,7 +158,9 @@ impl Queues {
 
     /// Whether any call deserves an entry of its own.
     pub fn is_pressing(&self) -> bool {
-        [&self.vital, &self.lookups, &self.growth].iter().any(|queue| !queue.calls.is_empty())
+        [&self.vital, &self.deliveries, &self.lookups, &self.growth]
+            .iter()
+            .any(|queue| !queue.calls.is_empty())
     }
 
     /// Whether a call of the leader's own still waits.
@@ -165,16 +170,23 @@ impl Queues {
 
     /// Whether the vital calls would fill an entry.
     pub fn is_backed_up(&self, config: &Config) -> bool {
-        self.vital.work >= config.entry_work_bytes
+        self.vital.work + self.deliveries.work >= config.entry_work_bytes
     }
 
     /// Each class has its own share of an entry, so none can starve another.
     pub fn take_batch(&mut self, config: &Config, easing: u8) -> Vec<Queued> {
-        let calls = Vec::with_capacity(self.vital.calls.len() + self.unhurried.calls.len() + 1);
+        let calls = Vec::with_capacity(
+            self.vital.calls.len() + self.deliveries.calls.len() + self.unhurried.calls.len() + 1,
+        );
         let mut batch = Batch { calls, room: MAX_ENTRY_BYTES };
         let eased = |bytes: usize| (bytes >> easing).max(1);
-        self.vital.give(&mut batch, config.entry_bytes, eased(config.entry_work_bytes));
-        let is_contested = easing > 0 && !self.vital.calls.is_empty();
+        // Of the two vital queues, each has half, and what the other leaves.
+        let work = eased(config.entry_work_bytes);
+        let share_beside = |other: &Queue| work - other.work.min(work / 2);
+        let shares = (share_beside(&self.deliveries), share_beside(&self.vital));
+        self.vital.give(&mut batch, config.entry_bytes, shares.0);
+        self.deliveries.give(&mut batch, config.entry_bytes, shares.1);
+        let is_contested = easing > 0 && self.vital.work + self.deliveries.work > 0;
         self.unhurried.give(&mut batch, config.entry_bytes, usize::MAX);
         for queue in [&mut self.lookups, &mut self.growth] {
             queue.give_share(
@@ -195,7 +207,7 @@ impl Queues {
     }
 
     pub fn into_callers(self) -> impl Iterator<Item = Caller> {
-        [self.vital, self.unhurried, self.lookups, self.growth]
+        [self.vital, self.deliveries, self.unhurried, self.lookups, self.growth]
             .into_iter()
             .flat_map(|queue| queue.calls)
             .map(|call| call.caller)

@@ -125,3 +125,16 @@ fn a_stream_finds_a_way_though_no_replica_of_its_receiver_is_in_reach() {
     (0..5).for_each(|number| send(&mut cluster, A, number));
     cluster.run_until(|cluster| arrived(cluster, B) == [0, 1, 2, 3, 4]);
 }
+
+#[test]
+fn a_workers_call_passes_a_backlog_of_batches() {
+    let mut cluster = two_homes(Config { entry_work_bytes: 2_000, apply_bytes: 1_000, ..Config::default() });
+    let sends = vec![(mailbox(&cluster, AWAY), Body::Inline(vec![0; 500].into())); 1_800];
+    let step = Step { mailbox: mailbox(&cluster, HOME), version: 0, consume: 0, state: Bytes::new(), sends };
+    cluster.call(A, HOME, step, &[]);
+    cluster.run_until(|cluster| !arrived(cluster, B).is_empty());
+    let exchange = cluster.call(B, AWAY, crate::overload::heartbeat(), &[]);
+    cluster.run_until(|cluster| cluster.answers.contains_key(&exchange));
+    assert!(arrived(&cluster, B).len() < 1_200, "{}", arrived(&cluster, B).len());
+    cluster.run_until(|cluster| arrived(cluster, B).len() == 1_800);
+}
