@@ -41,6 +41,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Admission](admission.md) | The store weighs each call before it is logged, and admits a share of its memory at a time | reasoning |
 | [Many jobs](many-jobs.md) | A job costs one small row where it has no tasks, and a task one row whatever its number | reasoning |
 | [Rows and dispatch at size](rows-and-dispatch-at-size.md) | No row grows with a job, congested senders come back gradually, and a dispatch sees a window of queues | measured |
+| [Toil](toil.md) | The leader sizes entries by what they unpack, and a backlog of messages gets only a window of entries | measured |
 | [A leader that no worker can reach](workers-cut-from-a-leader.md) | A follower passes the bytes on, since a handover would be undone | tests, and a count in failovers |
 | [A store's threads](threads-and-connections.md) | Sockets on one runtime, and tables on threads that never wait | reasoning |
 | [Tuning the kernel](kernel-cost.md) | From 26 to 18 µs a replica, and then little more: the cost is cache misses | rivals |
