@@ -10,7 +10,7 @@
 use crate::context::Context;
 use std::time::Duration;
 
-/// A row of an entry's [effort](tablestack_engine::Database::effort) takes as long as so many bytes of calls.
+/// A row of an entry's [effort](tablestack_engine::Database::whole_effort) takes as long as so many bytes of calls.
 const BYTES_A_ROW: usize = 12;
 /// To unpack so many bytes, and to pack them again, takes as long as one byte of calls.
 const UNPACKED_A_BYTE: usize = 32;

@@ -52,7 +52,7 @@ impl Database {
     }
 
     /// How many rows the last entry has worked through for its messages and chores.
-    pub fn effort(&self) -> usize {
+    pub fn whole_effort(&self) -> usize {
         self.txn.whole_effort
     }
 

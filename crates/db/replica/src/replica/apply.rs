@@ -56,7 +56,7 @@ impl Replica {
             if let Some(inflated) = entry.inflate() {
                 let body = inflated.body();
                 let ((), bytes) = weigh_unpacking(|| self.run(cx, &entry, &body));
-                let toil = Toil::new(inflated.size(), self.database.effort(), bytes);
+                let toil = Toil::new(inflated.size(), self.database.whole_effort(), bytes);
                 cx.may_apply = cx.may_apply.saturating_sub(toil.whole());
                 if let Some(leader) = &mut self.leader {
                     leader.note_toil(cx, &self.database, &body, toil);
