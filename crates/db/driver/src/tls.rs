@@ -16,9 +16,6 @@ use tablestack_wire::frames::{Request, Response};
 use tablestack_wire::{Name, NodeId};
 use tokio::io::AsyncRead;
 
-/// Requests are gathered into one write up to this size.
-const WRITE_BYTES: usize = 48 << 10;
-
 impl Network for Connector {
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
         let (connector, address) = (self.clone(), address.to_owned());
@@ -95,7 +92,7 @@ impl Sink<Request> for Requests {
 
     fn poll_ready(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         match &self.idle {
-            Some(writer) if writer.pending() < WRITE_BYTES => Poll::Ready(Ok(())),
+            Some(writer) if !writer.is_full() => Poll::Ready(Ok(())),
             _ => self.poll_flush(context),
         }
     }

@@ -24,7 +24,7 @@ impl Holder {
             return Err(Refusal::Busy);
         }
         let (mut end, mut spans) = (0, Vec::new());
-        for &BlockAt { offset, checksum, ref bytes } in &blocks {
+        for &BlockAt { offset, checksum, ref bytes, .. } in &blocks {
             let span = Span { offset, len: bytes.len() as u32, checksum };
             // The blocks of format 11 lie anywhere.
             let fits = span.is_valid() || volume.lock == 0 && span.end() <= u32::MAX.into();

@@ -99,7 +99,7 @@ fn volume(serial: u64) -> VolumeId {
 }
 
 fn block(offset: u32, bytes: &[u8]) -> BlockAt {
-    BlockAt { offset, checksum: checksum(bytes), bytes: Bytes::copy_from_slice(bytes) }
+    BlockAt::new(offset, checksum(bytes), Bytes::copy_from_slice(bytes))
 }
 
 async fn put(holder: &Holder, serial: u64, block: BlockAt) -> Answer {

@@ -3,9 +3,10 @@
 //! A store has thousands of connections, most of them quiet, so a buffer exists only while it is in
 //! use. A length is only a claim: memory is taken as the bytes arrive.
 //!
-//! A frame that ends in a block is special, since copying blocks is much of a holder's work. It is received into a buffer
-//! of its own, in which the block begins on a page, so that the disk can take the block from there.
+//! Blocks travel as [cargo](crate::cargo). Any other frame that ends in a long string of bytes is received into a buffer of
+//! its own, which that string then shares.
 
+use crate::cargo::{self, Arriving, HAS_CARGO};
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -14,19 +15,17 @@ use std::io;
 use std::pin::pin;
 use std::time::Duration;
 use tablestack_wire::codec::{self, DecodeError};
-use tablestack_wire::frames::{Ask, Request, Response, Tell};
+use tablestack_wire::frames::{Response, Tell};
 use tablestack_wire::limits::{BLOCK_ALIGNMENT, BLOCK_BYTES, MAX_FRAME_BYTES};
 use tablestack_wire::{Stamp, shared};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::Instant;
 
-const HEADER_BYTES: usize = 8;
+pub(crate) const HEADER_BYTES: usize = 8;
 /// The least room that a read is offered.
 const READ_BYTES: usize = 4 << 10;
 /// The room of a new buffer, which takes most frames whole.
 const FRESH_BYTES: usize = 16 << 10;
-/// So much of a block leaves with the head of its frame.
-const WITH_HEAD_BYTES: usize = 64 << 10;
 /// The sizes of a block that is worth not copying. Each takes three bytes to encode.
 const BLOCK_SIZES: std::ops::RangeInclusive<usize> = 16 << 10..=BLOCK_BYTES;
 /// A frame has no more than this before its block.
@@ -61,13 +60,12 @@ pub fn append_frame<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) -> R
         buffer.truncate(start);
         return Err(FrameError::TooLarge(len));
     }
-    write_header(header, body);
+    header.copy_from_slice(&encode_header(len as u32, body));
     Ok(())
 }
 
-fn write_header(header: &mut [u8], body: &[u8]) {
-    header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
-    header[4..].copy_from_slice(&codec::checksum(body).to_le_bytes());
+pub(crate) fn encode_header(len: u32, checked: &[u8]) -> [u8; HEADER_BYTES] {
+    (u64::from(codec::checksum(checked)) << 32 | u64::from(len)).to_le_bytes()
 }
 
 pub struct FrameReader<R> {
@@ -79,6 +77,8 @@ pub struct FrameReader<R> {
     consumed: usize,
     /// Whether the buffer was made for the next frame alone.
     is_for_block: bool,
+    /// The next frame, if it has cargo and its head has been read.
+    cargo: Option<Box<Arriving>>,
     /// How long the rest of frames has been awaited since progress was last told, less the time in which none had begun. So
     /// a connection that is mostly idle tells none.
     untold: Duration,
@@ -96,6 +96,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             idle_bytes: 0,
             consumed: 0,
             is_for_block: false,
+            cargo: None,
             untold: Duration::ZERO,
             awaited: Duration::ZERO,
             waiting_since: None,
@@ -122,7 +123,11 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 
     /// Like [`receive`](Self::receive), with another way to decode.
     pub async fn receive_with<T>(&mut self, decode: impl FnOnce(&[u8]) -> T) -> Result<T, FrameError> {
-        let (body, is_for_block) = self.next_body().await?;
+        self.await_frame().await?;
+        if let Some(cargo) = self.cargo.take() {
+            return Ok(cargo.decode(decode));
+        }
+        let (body, is_for_block) = self.take_body()?;
         if !is_for_block {
             return Ok(decode(&self.buffer[body]));
         }
@@ -131,37 +136,58 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         Ok(shared::with_frame(Bytes::from(std::mem::replace(&mut self.buffer, rest)).slice(body), decode))
     }
 
-    /// Like [`receive`](Self::receive), but leaves the frame encoded.
+    /// Like [`receive`](Self::receive), but leaves the frame encoded. It must have no cargo.
     pub async fn receive_bytes(&mut self) -> Result<&[u8], FrameError> {
-        let (body, _) = self.next_body().await?;
+        self.await_frame().await?;
+        let (body, _) = self.take_body()?;
         Ok(&self.buffer[body])
     }
 
-    /// Where the next frame's body is, and whether the buffer was made for it.
-    async fn next_body(&mut self) -> Result<(std::ops::Range<usize>, bool), FrameError> {
-        loop {
-            let unread = &self.buffer[self.consumed..];
-            let (len, checksum) = header(unread).unwrap_or_default();
-            if len > MAX_FRAME_BYTES {
-                return Err(FrameError::TooLarge(len));
-            }
-            if unread.len() >= HEADER_BYTES + len {
-                self.consumed += HEADER_BYTES + len;
-                let found = (self.consumed - len..self.consumed, std::mem::take(&mut self.is_for_block));
-                let is_intact = codec::checksum(&self.buffer[found.0.clone()]) == checksum;
-                return if is_intact { Ok(found) } else { Err(FrameError::Damaged) };
-            }
-            self.fill(HEADER_BYTES + len - unread.len()).await?;
+    async fn await_frame(&mut self) -> Result<(), FrameError> {
+        while let missing @ 1.. = self.missing()? {
+            self.fill(missing).await?;
         }
+        Ok(())
+    }
+
+    /// Where the body of the next frame is, which is whole, and whether the buffer was made for it.
+    fn take_body(&mut self) -> Result<(std::ops::Range<usize>, bool), FrameError> {
+        let header = header(&self.buffer[self.consumed..]).filter(|_| self.cargo.is_none());
+        let Header { len, checksum, .. } = header.ok_or(FrameError::Damaged)?;
+        self.consumed += HEADER_BYTES + len;
+        let found = (self.consumed - len..self.consumed, std::mem::take(&mut self.is_for_block));
+        let is_intact = codec::checksum(&self.buffer[found.0.clone()]) == checksum;
+        if is_intact { Ok(found) } else { Err(FrameError::Damaged) }
+    }
+
+    /// How many more bytes the next frame needs at least. It is whole if that is none.
+    fn missing(&mut self) -> Result<usize, FrameError> {
+        if let Some(cargo) = &self.cargo {
+            return Ok(cargo.missing);
+        }
+        let unread = &self.buffer[self.consumed..];
+        let Some(Header { len, checksum, has_cargo }) = header(unread) else { return Ok(HEADER_BYTES) };
+        let body = &unread[HEADER_BYTES..];
+        if len > MAX_FRAME_BYTES {
+            return Err(FrameError::TooLarge(len));
+        } else if !has_cargo {
+            return Ok(len.saturating_sub(body.len()));
+        }
+        let head_len = cargo::head_len(body, len)?;
+        let Some((head, rest)) = body.split_at_checked(head_len) else { return Ok(head_len - body.len()) };
+        if codec::checksum(head) != checksum {
+            return Err(FrameError::Damaged);
+        }
+        let cargo = self.cargo.insert(Arriving::new(head, len)?.into());
+        self.consumed += HEADER_BYTES + head_len + cargo.take_from(rest);
+        Ok(cargo.missing)
     }
 
     /// Waits until the next frame can be [received](Self::receive) at once, or else there is [progress](Tell::Progress) to
     /// tell. That is only ever told when bytes have just come.
     pub async fn progress(&mut self) -> Result<Option<Response>, FrameError> {
-        let len = self.next_len().await?;
-        while let Some(missing @ 1..) = (HEADER_BYTES + len).checked_sub(self.unread_bytes())
-            && len <= MAX_FRAME_BYTES
-        {
+        self.next_len().await?;
+        while let missing @ 1.. = self.missing()? {
             if self.untold >= PROGRESS_EVERY {
                 self.untold = Duration::ZERO;
                 let tell = Tell::Progress { is_slow: self.awaited >= PROGRESS_EVERY };
@@ -178,9 +204,12 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 
     /// Waits until the next frame has begun, and says how long it claims to be.
     pub async fn next_len(&mut self) -> Result<usize, FrameError> {
+        if let Some(cargo) = &self.cargo {
+            return Ok(cargo.frame_len);
+        }
         loop {
             match header(&self.buffer[self.consumed..]) {
-                Some((len, _)) => return Ok(len),
+                Some(header) => return Ok(header.len),
                 None => {
                     let began = Instant::now();
                     self.fill(HEADER_BYTES).await?;
@@ -192,7 +221,8 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 
     /// How much has arrived, and has not been handed out.
     pub fn unread_bytes(&self) -> usize {
-        self.buffer.len() - self.consumed
+        let of_cargo = self.cargo.as_ref().map_or(0, |it| HEADER_BYTES + it.frame_len - it.missing);
+        of_cargo + self.buffer.len() - self.consumed
     }
 
     /// Gives back the memory of a large frame that has been handed out.
@@ -221,7 +251,9 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 
     async fn fill(&mut self, missing: usize) -> Result<(), FrameError> {
         let read = poll_fn(|context| {
-            if !self.is_for_block {
+            if let Some(cargo) = &mut self.cargo {
+                return cargo.fill(|room| pin!(self.source.read_buf(room)).poll(context));
+            } else if !self.is_for_block {
                 self.make_room(missing);
             }
             let read = pin!(self.source.read_buf(&mut self.buffer)).poll(context);
@@ -240,14 +272,21 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 }
 
-fn header(bytes: &[u8]) -> Option<(usize, u32)> {
+struct Header {
+    len: usize,
+    checksum: u32,
+    has_cargo: bool,
+}
+
+fn header(bytes: &[u8]) -> Option<Header> {
     let (len, rest) = bytes.split_first_chunk()?;
-    Some((u32::from_le_bytes(*len) as usize, u32::from_le_bytes(*rest.first_chunk()?)))
+    let (len, checksum) = (u32::from_le_bytes(*len), u32::from_le_bytes(*rest.first_chunk()?));
+    Some(Header { len: (len & !HAS_CARGO) as usize, checksum, has_cargo: len & HAS_CARGO != 0 })
 }
 
 /// Looks in a frame's beginning for the length of a string that ends with the frame. A wrong guess does no harm.
 fn start_of_block(frame: &[u8]) -> Option<usize> {
-    let end = HEADER_BYTES + header(frame)?.0;
+    let end = HEADER_BYTES + header(frame).filter(|header| !header.has_cargo)?.len;
     (HEADER_BYTES + 3..frame.len().min(BEFORE_BLOCK_BYTES)).find(|&start| {
         let len = end.saturating_sub(start);
         BLOCK_SIZES.contains(&len) && frame[start - 3..start] == encoded_len(len)
@@ -258,7 +297,7 @@ fn encoded_len(len: usize) -> [u8; 3] {
     [len as u8 | 0x80, (len >> 7) as u8 | 0x80, (len >> 14) as u8]
 }
 
-fn make_if_missing(buffer: &mut Vec<u8>) {
+pub(crate) fn make_if_missing(buffer: &mut Vec<u8>) {
     if buffer.capacity() == 0 {
         buffer.reserve_exact(FRESH_BYTES);
     }
@@ -267,126 +306,5 @@ fn make_if_missing(buffer: &mut Vec<u8>) {
 fn release_if_idle(buffer: &mut Vec<u8>, idle_bytes: usize) {
     if buffer.is_empty() && buffer.capacity() > idle_bytes {
         *buffer = Vec::new();
-    }
-}
-
-/// Gathers frames, so that many leave in one write. After a write that failed or was cancelled, the
-/// connection must be dropped.
-pub struct FrameWriter<W> {
-    sink: W,
-    buffer: Vec<u8>,
-    /// The end of the buffer's last frame.
-    block: Bytes,
-}
-
-impl<W: AsyncWrite + Unpin> FrameWriter<W> {
-    pub fn new(sink: W) -> Self {
-        FrameWriter { sink, buffer: Vec::new(), block: Bytes::new() }
-    }
-
-    pub(crate) fn into_sink(self) -> W {
-        self.sink
-    }
-
-    /// Adds a frame to the next [`flush`](Self::flush).
-    pub fn push<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), FrameError> {
-        make_if_missing(&mut self.buffer);
-        self.buffer.extend_from_slice(&std::mem::take(&mut self.block));
-        append_frame(value, &mut self.buffer)
-    }
-
-    /// Like [`push`](Self::push), but most of a block is sent from where it is.
-    pub fn push_request(&mut self, mut request: Request) -> Result<(), FrameError> {
-        let mut block = match &mut request.ask {
-            Ask::Put { blocks, .. } if blocks.len() == 1 && BLOCK_SIZES.contains(&blocks[0].bytes.len()) => {
-                std::mem::take(&mut blocks[0].bytes)
-            }
-            _ => return self.push(&request),
-        };
-        let start = self.pending();
-        self.push(&request)?;
-        // The frame now ends with the length of an empty block.
-        self.buffer.pop();
-        self.buffer.extend(encoded_len(block.len()));
-        let (header, head) = self.buffer[start..].split_at_mut(HEADER_BYTES);
-        header[..4].copy_from_slice(&((head.len() + block.len()) as u32).to_le_bytes());
-        header[4..].copy_from_slice(&codec::checksum_of_both(head, &block).to_le_bytes());
-        // The head alone would take a packet, and wake the holder for nothing.
-        self.buffer.extend_from_slice(&block.split_to(block.len().min(WITH_HEAD_BYTES)));
-        self.block = block;
-        Ok(())
-    }
-
-    /// How many bytes wait for a flush.
-    pub fn pending(&self) -> usize {
-        self.buffer.len() + self.block.len()
-    }
-
-    pub async fn flush(&mut self) -> Result<(), FrameError> {
-        self.send_framed(&[]).await
-    }
-
-    pub async fn send<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), FrameError> {
-        self.push(value)?;
-        self.flush().await
-    }
-
-    /// Sends a frame as [`receive_bytes`](FrameReader::receive_bytes) returned it.
-    pub async fn send_encoded(&mut self, body: &[u8]) -> Result<(), FrameError> {
-        let mut header = [0; HEADER_BYTES];
-        write_header(&mut header, body);
-        self.buffer.extend_from_slice(&std::mem::take(&mut self.block));
-        self.buffer.extend_from_slice(&header);
-        self.send_framed(body).await
-    }
-
-    /// Flushes, and then sends frames that were made by [`append_frame`].
-    pub async fn send_framed(&mut self, frames: &[u8]) -> Result<(), FrameError> {
-        self.sink.write_all(&self.buffer).await?;
-        self.buffer = Vec::new();
-        self.sink.write_all(&std::mem::take(&mut self.block)).await?;
-        self.sink.write_all(frames).await?;
-        Ok(self.sink.flush().await?)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn blocks_arrive_on_a_page_among_other_frames_however_the_bytes_trickle() {
-        use tablestack_wire::{HolderId, frames::BlockAt, volumes::Secret};
-        let put = |len: usize| {
-            let blocks = vec![BlockAt {
-                offset: 0,
-                checksum: 0,
-                bytes: (0..len).map(|at| (at % 251) as u8).collect(),
-            }];
-            let ask = Ask::Put {
-                holder: HolderId(u64::MAX),
-                volume: Default::default(),
-                secret: Secret(u128::MAX),
-                blocks,
-            };
-            Request { id: len as u64, stamp: Stamp::default(), ask }
-        };
-        let sizes = [BLOCK_BYTES, 5, 16_383, 16_384, 300_001, 300_001, 0, BLOCK_BYTES + 1, 70_000];
-        for at_a_time in [1000, 4096, 1 << 22] {
-            let (near, far) = tokio::io::duplex(at_a_time);
-            let (mut writer, mut reader) = (FrameWriter::new(near), FrameReader::new(far));
-            sizes.iter().for_each(|&len| writer.push_request(put(len)).unwrap());
-            let read = async {
-                for len in sizes {
-                    let request: Request = reader.receive().await.unwrap();
-                    assert!(codec::encode(&request) == codec::encode(&put(len)));
-                    let Ask::Put { blocks, .. } = request.ask else { unreachable!() };
-                    assert!(
-                        ![300_001, BLOCK_BYTES].contains(&len) || blocks[0].bytes.as_ptr().addr() % 4096 == 0
-                    );
-                }
-            };
-            tokio::join!(writer.flush(), read).0.unwrap();
-        }
     }
 }

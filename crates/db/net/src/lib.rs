@@ -7,26 +7,31 @@
 //!
 //! The modules, from the bottom up:
 //!
-//! - [`private`] writes secret files, `descriptors` shares out file descriptors, and `frames` cuts a stream into values.
+//! - [`private`] writes secret files, `descriptors` shares out file descriptors, and `cargo`, `frames` and `writer` turn values
+//!   into a stream and back.
 //! - `certificate` reads a credential, `access` is the file that holds one, and `authority` issues those.
-//! - `standstill`, `lobby` and `gate` bound the connections, and `tls` makes them.
+//! - `standstill`, `lobby` and `gate` bound the connections, and `tls` makes them, of a `socket`, a `stream` and `local`.
 
 mod access;
 mod authority;
+mod cargo;
 mod certificate;
 mod descriptors;
 mod frames;
 mod gate;
 mod lobby;
+mod local;
 pub mod private;
 mod socket;
 mod standstill;
+mod stream;
 mod tls;
+mod writer;
 
 pub use access::{Access, AccessError};
 pub use authority::Authority;
 pub use descriptors::{most_kept_files, most_kept_links};
-pub use frames::{FrameError, FrameReader, FrameWriter, append_frame};
+pub use frames::{FrameError, FrameReader, append_frame};
 pub use gate::{Allowance, Budget, Gate, Pass, QueryFiles};
 pub use lobby::{Lobby, Seat};
 pub use standstill::{Traffic, Watched};
@@ -35,3 +40,4 @@ pub use tls::{
     Acceptor, ConnectError, Connection, Connector, Reader, Service, Writer, keep_close_watch, keep_watch,
     password_acceptor,
 };
+pub use writer::{FrameWriter, Frames};

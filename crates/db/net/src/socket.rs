@@ -1,4 +1,4 @@
-//! The socket beneath TLS.
+//! A socket, with a buffer for small reads.
 //!
 //! TLS reads 4 KiB at a time, and a buffer saves most of those system calls. A process has thousands of connections, so a
 //! buffer that each kept would be in no cache when its bytes came. This one exists only while it holds bytes, and the
@@ -8,32 +8,40 @@ use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 
 const BUFFER_BYTES: usize = 32 << 10;
+const MOST_BUFFER_BYTES: usize = 256 << 10;
+/// A read with so much room goes around the buffer.
+const DIRECT_BYTES: usize = 16 << 10;
 
-pub struct Socket {
-    pub(crate) tcp: TcpStream,
+pub struct Socket<S> {
+    pub(crate) inner: S,
+    /// How many bytes the reader is waiting for. The buffer is that much larger, within bounds.
+    pub(crate) wanted: usize,
     buffer: Vec<u8>,
     consumed: usize,
 }
 
-impl From<TcpStream> for Socket {
-    fn from(tcp: TcpStream) -> Socket {
-        Socket { tcp, buffer: Vec::new(), consumed: 0 }
+impl<S> From<S> for Socket<S> {
+    fn from(inner: S) -> Socket<S> {
+        Socket { inner, wanted: 0, buffer: Vec::new(), consumed: 0 }
     }
 }
 
-impl AsyncRead for Socket {
+impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
     fn poll_read(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Socket { tcp, buffer, consumed } = self.get_mut();
+        let Socket { inner, wanted, buffer, consumed } = self.get_mut();
         if buffer.is_empty() {
-            let mut fresh = Vec::with_capacity(BUFFER_BYTES);
-            ready!(pin!(tcp.read_buf(&mut fresh)).poll(context))?;
+            if into.remaining() >= DIRECT_BYTES {
+                return Pin::new(inner).poll_read(context, into);
+            }
+            let bytes = if *wanted > BUFFER_BYTES { MOST_BUFFER_BYTES } else { BUFFER_BYTES };
+            let mut fresh = Vec::with_capacity(bytes.min(*wanted + BUFFER_BYTES));
+            ready!(pin!(inner.read_buf(&mut fresh)).poll(context))?;
             (*buffer, *consumed) = (fresh, 0);
         }
         let end = buffer.len().min(*consumed + into.remaining());
@@ -46,13 +54,13 @@ impl AsyncRead for Socket {
     }
 }
 
-impl AsyncWrite for Socket {
+impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.tcp).poll_write(context, bytes)
+        Pin::new(&mut self.inner).poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -60,18 +68,18 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.tcp).poll_write_vectored(context, slices)
+        Pin::new(&mut self.inner).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.tcp.is_write_vectored()
+        self.inner.is_write_vectored()
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.tcp).poll_flush(context)
+        Pin::new(&mut self.inner).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.tcp).poll_shutdown(context)
+        Pin::new(&mut self.inner).poll_shutdown(context)
     }
 }

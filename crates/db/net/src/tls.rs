@@ -2,10 +2,13 @@
 //!
 //! The handshake's application protocol names the format version and the [`Service`], so a process that
 //! does not know the cluster's format is turned away before it has sent a frame. The store's first frame then says whether
-//! that credential may have that service, and if not, why.
+//! that credential may have that service, and if not, why. A connection to a holder on the same machine then becomes
+//! [local](crate::local).
 
 use crate::certificate::{credential_in, server_name};
+use crate::local::{Secrets, may_be_near};
 use crate::socket::Socket;
+use crate::stream::{LEAST_SEND_BYTES, Stream};
 use crate::{Access, AccessError, Credential, FrameError, FrameReader, FrameWriter, Gate, Pass, Right, Role};
 use rustls::crypto::ring::{cipher_suite, kx_group};
 use rustls::crypto::{CryptoProvider, SupportedKxGroup};
@@ -21,7 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tablestack_wire::{FORMAT_VERSION, Format, NodeId, Refusal};
 use tokio::io::{ReadHalf, WriteHalf};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, UnixStream};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -31,15 +34,15 @@ const KEEPALIVE: Duration = Duration::from_secs(5);
 /// A connection ends when its bytes go unacknowledged for this long. Otherwise TCP's growing pauses
 /// between tries would keep it silent long after a cut had healed.
 const UNACKNOWLEDGED: Duration = Duration::from_secs(10);
-/// A client encrypts so much for one system call, each of which may wake the other end.
+/// A client or a holder encrypts so much for one system call, each of which may wake the other end.
 const SEND_BYTES: usize = 256 << 10;
+const LOCAL: &[u8] = b"/local";
 /// Thousands of clients may shake hands at once. A server chooses the strongest key exchange that is offered, so ours
 /// offer only this one.
 static CHEAPEST_EXCHANGE: &[&dyn SupportedKxGroup] = &[kx_group::X25519];
 static ALL_EXCHANGES: &[&dyn SupportedKxGroup] =
     &[kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
 
-type Stream = TlsStream<Socket>;
 pub type Reader = FrameReader<ReadHalf<Stream>>;
 pub type Writer = FrameWriter<WriteHalf<Stream>>;
 
@@ -99,6 +102,22 @@ impl Service {
     }
 }
 
+/// Requests to a holder that may be on the same machine. This begins with format 15.
+fn local_protocol(format: Format) -> Option<Vec<u8>> {
+    format.has::<15>().then(|| [&Service::Requests.protocol(format)[..], LOCAL].concat())
+}
+
+/// The protocols to offer or to accept, the best first.
+fn protocols(services: &[Service], may_be_local: bool) -> Vec<Vec<u8>> {
+    let all = services.iter().flat_map(|service| service.protocols());
+    all.flat_map(|(format, name)| local_protocol(format).filter(|_| may_be_local).into_iter().chain([name]))
+        .collect()
+}
+
+fn may_become_local(session: &CommonState) -> bool {
+    session.alpn_protocol().is_some_and(|name| name.ends_with(LOCAL))
+}
+
 /// The connection closes when both its reader and its writer have been dropped.
 pub struct Connection {
     /// What the other end has proved to be.
@@ -106,6 +125,8 @@ pub struct Connection {
     pub service: Service,
     /// The newest format that both ends know.
     pub format: Format,
+    /// Whether it has left TLS for a Unix socket.
+    pub is_local: bool,
     pub reader: Reader,
     pub writer: Writer,
 }
@@ -118,14 +139,15 @@ impl Connection {
         let mut writer = None;
         let reader = self.reader.map_source(|source| {
             let mut stream = source.unsplit(self.writer.into_sink());
-            let socket = &mut stream.get_mut().0.tcp;
-            if let Ok(copy) =
-                socket.as_fd().try_clone_to_owned().and_then(|it| TcpStream::from_std(it.into()))
+            if let Stream::Tls { tls, .. } = &mut stream
+                && let socket = &mut tls.get_mut().0.inner
+                && let Ok(copy) =
+                    socket.as_fd().try_clone_to_owned().and_then(|it| TcpStream::from_std(it.into()))
             {
                 *socket = copy;
             }
             let (source, sink) = tokio::io::split(stream);
-            writer = Some(FrameWriter::new(sink));
+            writer = Some(FrameWriter::new(sink).for_format(self.format));
             source
         });
         Connection { reader, writer: writer.expect("the source has been changed"), ..self }
@@ -134,9 +156,16 @@ impl Connection {
     /// Leaves TLS without a word, and drops whatever is buffered. So nothing may be on its way.
     pub fn into_socket(self) -> TcpStream {
         match self.reader.into_source().unsplit(self.writer.into_sink()) {
-            TlsStream::Client(stream) => stream.into_inner().0.tcp,
-            TlsStream::Server(stream) => stream.into_inner().0.tcp,
+            Stream::Tls { tls: TlsStream::Client(stream), .. } => stream.into_inner().0.inner,
+            Stream::Tls { tls: TlsStream::Server(stream), .. } => stream.into_inner().0.inner,
+            Stream::Local(_) => unreachable!("a holder has no tunnels"),
         }
+    }
+
+    fn moved_to(self, socket: Option<UnixStream>) -> Connection {
+        let Some(socket) = socket else { return self };
+        let (reader, writer) = halves(Stream::Local(socket.into()), self.format);
+        Connection { is_local: true, reader, writer, ..self }
     }
 }
 
@@ -262,13 +291,21 @@ impl Connector {
         peer: Role,
         service: Service,
     ) -> Result<Connection, ConnectError> {
-        let connector = self.tls.with_alpn(service.protocols().map(|(_, name)| name).collect());
+        let connector =
+            self.tls.with_alpn(protocols(&[service], peer == Role::Holder && may_be_near(&socket)));
         let mut stream = connector.connect(server_name(peer), prepare(socket)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(SEND_BYTES));
-        self.refuse_revoked(stream.get_ref().1)?;
+        let (Socket { inner: socket, .. }, session) = stream.get_ref();
+        self.refuse_revoked(session)?;
+        let secrets = match may_become_local(session) {
+            true => Some(Box::new(Secrets::of(session, socket.local_addr()?, socket.peer_addr()?)?)),
+            false => None,
+        };
         let mut connection = establish(stream.into())?;
         connection.reader.receive::<Result<(), Refusal>>().await??;
-        Ok(connection)
+        let Some(secrets) = secrets else { return Ok(connection) };
+        let socket = Box::pin(secrets.follow(&mut connection.reader, &mut connection.writer)).await?;
+        Ok(connection.moved_to(socket))
     }
 
     /// Begins TLS with a store on a socket that speaks another protocol than ours.
@@ -293,14 +330,15 @@ impl Connector {
 pub struct Acceptor {
     tls: TlsAcceptor,
     gate: Gate,
+    send_bytes: usize,
 }
 
 impl Acceptor {
     pub fn new(access: &Access, gate: Gate) -> Result<Acceptor, AccessError> {
         let Keys { roots, chain, key } = Keys::parse(access)?;
-        let services: &[Service] = match access.credential()?.role {
-            Role::Store => &Service::ALL,
-            Role::Holder => &[Service::Requests],
+        let (protocols, send_bytes) = match access.credential()?.role {
+            Role::Store => (protocols(&Service::ALL, false), LEAST_SEND_BYTES),
+            Role::Holder => (protocols(&[Service::Requests], true), SEND_BYTES),
             _ => return Err(damaged("they are not a store's")),
         };
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider(ALL_EXCHANGES))
@@ -310,15 +348,21 @@ impl Acceptor {
             .with_protocol_versions(&[&rustls::version::TLS13]);
         let builder = builder.map_err(damaged)?.with_client_cert_verifier(verifier);
         let mut config = builder.with_single_cert(chain, key).map_err(damaged)?;
-        config.alpn_protocols =
-            services.iter().flat_map(|service| service.protocols()).map(|(_, name)| name).collect();
+        config.alpn_protocols = protocols;
         config.send_tls13_tickets = 0;
-        Ok(Acceptor { tls: Arc::new(config).into(), gate })
+        Ok(Acceptor { tls: Arc::new(config).into(), gate, send_bytes })
     }
 
     pub async fn accept(&self, socket: TcpStream) -> Result<(Connection, Pass), ConnectError> {
         promptly(async {
-            let mut connection = establish(self.tls.accept(prepare(socket)?).await?.into())?;
+            let mut stream = self.tls.accept(prepare(socket)?).await?;
+            stream.get_mut().1.set_buffer_limit(Some(self.send_bytes));
+            let (Socket { inner: socket, .. }, session) = stream.get_ref();
+            let secrets = match may_become_local(session) {
+                true => Some(Box::new(Secrets::of(session, socket.peer_addr()?, socket.local_addr()?)?)),
+                false => None,
+            };
+            let mut connection = establish(stream.into())?;
             let Connection { peer, service, format, .. } = connection;
             let is_current =
                 tablestack_wire::ensure(format >= Format::agreed(), Refusal::Outdated(Format::agreed()));
@@ -326,7 +370,10 @@ impl Acceptor {
                 .and(service.permit(peer.role))
                 .and_then(|()| self.gate.admit_as(peer, service == Service::Tunnel));
             connection.writer.send(&pass.as_ref().map(drop)).await?;
-            Ok((connection, pass?))
+            let pass = pass?;
+            let Some(secrets) = secrets else { return Ok((connection, pass)) };
+            let socket = Box::pin(secrets.invite(&mut connection.reader, &mut connection.writer)).await?;
+            Ok((connection.moved_to(socket), pass))
         })
         .await
     }
@@ -336,28 +383,28 @@ async fn promptly<T>(handshake: impl Future<Output = Result<T, ConnectError>>) -
     timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| ConnectError::TimedOut)?
 }
 
-fn establish(stream: Stream) -> Result<Connection, ConnectError> {
+fn establish(stream: TlsStream<Socket<TcpStream>>) -> Result<Connection, ConnectError> {
     let (_, session) = stream.get_ref();
     let mut all =
         Service::ALL.into_iter().flat_map(|service| service.protocols().map(move |it| (service, it)));
-    let chosen = all.find(|(_, (_, name))| session.alpn_protocol() == Some(name));
+    let agreed = session.alpn_protocol().map(|name| name.strip_suffix(LOCAL).unwrap_or(name));
+    let chosen = all.find(|(_, (_, name))| agreed == Some(name));
     let (service, (format, _)) = chosen.ok_or(ConnectError::WrongVersion)?;
     let peer = peer_of(session).ok_or(ConnectError::WrongCluster)?;
-    let (reader, writer) = tokio::io::split(stream);
-    Ok(Connection {
-        peer,
-        service,
-        format,
-        reader: FrameReader::new(reader),
-        writer: FrameWriter::new(writer),
-    })
+    let (reader, writer) = halves(stream.into(), format);
+    Ok(Connection { peer, service, format, is_local: false, reader, writer })
+}
+
+fn halves(stream: Stream, format: Format) -> (Reader, Writer) {
+    let (source, sink) = tokio::io::split(stream);
+    (FrameReader::new(source), FrameWriter::new(sink).for_format(format))
 }
 
 fn peer_of(session: &CommonState) -> Option<Credential> {
     credential_in(session.peer_certificates()?.first()?)
 }
 
-fn prepare(socket: TcpStream) -> io::Result<Socket> {
+fn prepare(socket: TcpStream) -> io::Result<Socket<TcpStream>> {
     keep_close_watch(&socket)?;
     Ok(socket.into())
 }

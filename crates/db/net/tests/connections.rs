@@ -44,6 +44,33 @@ async fn each_end_learns_the_others_role_and_frames_arrive_in_order() {
 }
 
 #[tokio::test]
+async fn a_holder_on_the_same_machine_is_reached_without_tls_but_not_with_a_revoked_credential() {
+    let authority = Authority::generate().unwrap();
+    let (worker, holder) = (issue(&authority, Role::Worker), issue(&authority, Role::Holder));
+    let (listener, gate) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Gate::new(&holder));
+    let address = listener.local_addr().unwrap().to_string();
+    let (connector, acceptor) =
+        (Connector::new(&worker).unwrap(), Acceptor::new(&holder, gate.clone()).unwrap());
+    let meet = async || {
+        let accept = async { acceptor.accept(listener.accept().await.unwrap().0).await };
+        tokio::join!(connector.connect_to_holder(&address), accept)
+    };
+    let (client, server) = meet().await;
+    let (mut client, (mut server, pass)) = (client.unwrap(), server.unwrap());
+    assert!(client.is_local && server.is_local);
+    assert_eq!((client.peer.role, server.peer.role), (Role::Holder, Role::Worker));
+    let frame = "x".repeat(5_000_000);
+    let (sent, received) = tokio::join!(client.writer.send(&frame), server.reader.receive::<String>());
+    assert!(sent.is_ok() && received.unwrap() == frame);
+
+    gate.revoke(&[worker.credential().unwrap()].into());
+    assert_eq!(pass.while_valid(std::future::pending::<()>()).await, None);
+    assert!(matches!(meet().await, (Err(ConnectError::Refused(_)), Err(_))));
+    drop(server);
+    assert!(matches!(client.reader.receive::<String>().await, Err(FrameError::Closed)));
+}
+
+#[tokio::test]
 async fn another_clusters_credentials_are_refused() {
     let (ours, theirs) = (Authority::generate().unwrap(), Authority::generate().unwrap());
     let (client, store) = meet(&issue(&theirs, Role::Admin), &issue(&ours, Role::Store)).await;

@@ -124,13 +124,6 @@ pub fn decode_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [
     postcard::take_from_bytes(bytes)
 }
 
-/// The checksum of one after the other.
-pub fn checksum_of_both(first: &[u8], second: &[u8]) -> u32 {
-    let mut hasher = crc32fast::Hasher::new_with_initial(checksum(first));
-    hasher.update(second);
-    hasher.finalize()
-}
-
 /// Decodes what a stranger has sent, or gives `None` if that has more than so many `values`.
 ///
 /// One byte can become an item of a list that takes a hundred. So every byte counts as a value, except those inside

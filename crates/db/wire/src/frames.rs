@@ -6,7 +6,7 @@ use crate::tickets::{Label, Reach, Reaches, Shown, Subject, Ticket};
 use crate::volumes::{Place, Secret, Span, VolumeId};
 use crate::{HolderId, PartitionId, Since, Stamp, UploadId};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 /// The id of a request for a store's status that nobody waits for. A store also sends such an answer unasked, when its
 /// map has changed so that an idle client might not find the cluster again.
@@ -97,12 +97,36 @@ pub enum Wait {
 }
 
 /// A block on its way into a volume.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct BlockAt {
     pub offset: u32,
     pub checksum: u32,
     #[serde(deserialize_with = "crate::shared::bytes")]
     pub bytes: Bytes,
+    /// A few more bytes, so that a sender need not copy the others to add them. They arrive as the end of `bytes`.
+    #[serde(skip)]
+    pub tail: Vec<u8>,
+}
+
+impl BlockAt {
+    pub fn new(offset: u32, checksum: u32, bytes: Bytes) -> BlockAt {
+        BlockAt { offset, checksum, bytes, tail: Vec::new() }
+    }
+
+    /// The block as it arrives.
+    pub fn joined(&self) -> BlockAt {
+        let bytes = match &self.tail[..] {
+            [] => self.bytes.clone(),
+            tail => [&self.bytes[..], tail].concat().into(),
+        };
+        BlockAt::new(self.offset, self.checksum, bytes)
+    }
+}
+
+impl Serialize for BlockAt {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        (self.offset, self.checksum, self.joined().bytes).serialize(to)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,10 +7,12 @@ use crate::procedure::Answer;
 use bytes::Bytes;
 use serde::de::{Deserialize, Deserializer, Error, Visitor};
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::fmt;
 
 thread_local! {
     static FRAME: RefCell<Bytes> = const { RefCell::new(Bytes::new()) };
+    static CARGO: RefCell<VecDeque<Bytes>> = const { RefCell::new(VecDeque::new()) };
 }
 
 /// Any [`bytes`] that `decode` finds in the frame keep the whole frame alive.
@@ -18,6 +20,14 @@ pub fn with_frame<T>(frame: Bytes, decode: impl FnOnce(&[u8]) -> T) -> T {
     FRAME.set(frame.clone());
     let decoded = decode(&frame);
     FRAME.take();
+    decoded
+}
+
+/// Any empty [`bytes`] that `decode` finds stand for the next of these blocks.
+pub fn with_cargo<T>(blocks: VecDeque<Bytes>, decode: impl FnOnce() -> T) -> T {
+    CARGO.set(blocks);
+    let decoded = decode();
+    CARGO.take();
     decoded
 }
 
@@ -53,6 +63,9 @@ impl Visitor<'_> for Sharing {
     }
 
     fn visit_bytes<E: Error>(self, bytes: &[u8]) -> Result<Bytes, E> {
+        if bytes.is_empty() {
+            return Ok(CARGO.with_borrow_mut(VecDeque::pop_front).unwrap_or_default());
+        }
         Ok(FRAME.with_borrow(|frame| match frame.as_ptr_range().contains(&bytes.as_ptr()) {
             true => frame.slice_ref(bytes),
             false => Bytes::copy_from_slice(bytes),

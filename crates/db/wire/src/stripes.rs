@@ -57,7 +57,7 @@ impl Cut {
     /// That [`span`](Self::span) with its bytes, for a holder.
     pub fn block_at(self, part: Part, block: &Bytes) -> Option<BlockAt> {
         let Span { offset, checksum, .. } = self.span(part)?;
-        Some(BlockAt { offset, checksum, bytes: self.bytes(part, block) })
+        Some(BlockAt::new(offset, checksum, self.bytes(part, block)))
     }
 
     fn bytes(self, part: Part, block: &Bytes) -> Bytes {

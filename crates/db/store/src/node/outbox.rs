@@ -10,10 +10,10 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
-use tablestack_net::{Writer, append_frame};
+use tablestack_net::{FrameError, Frames, Writer};
 use tablestack_wire::frames::{Response, Tell};
 use tablestack_wire::tickets::{Label, Ticket};
-use tablestack_wire::{Refusal, Stamp};
+use tablestack_wire::{Format, Refusal, Stamp};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 /// An outbox that holds this much takes no further frame.
@@ -49,7 +49,7 @@ pub type Handout = Box<dyn FnOnce(&[u8]) -> Vec<(Label, Ticket)> + Send>;
 
 #[derive(Default)]
 struct State {
-    frames: Vec<u8>,
+    frames: Frames,
     paid: Option<OwnedSemaphorePermit>,
     overflowed: bool,
 }
@@ -95,7 +95,7 @@ impl Outbox {
 
     /// Adds a frame. If no other was waiting, this outbox is added to `to_wake`.
     pub fn put(self: &Arc<Self>, value: &impl Serialize, to_wake: &mut Vec<Arc<Outbox>>) {
-        if self.append(value) {
+        if self.append(|frames| frames.push(value)) {
             to_wake.push(self.clone());
         }
     }
@@ -105,7 +105,14 @@ impl Outbox {
     }
 
     pub fn send(&self, value: &impl Serialize) {
-        if self.append(value) {
+        if self.append(|frames| frames.push(value)) {
+            self.wake();
+        }
+    }
+
+    /// Like [`send`](Self::send), for an answer that the client will check as a block, on a connection of that format.
+    pub fn send_block(&self, response: Response, format: Format) {
+        if self.append(|frames| frames.push_block(response, format)) {
             self.wake();
         }
     }
@@ -150,7 +157,7 @@ impl Outbox {
     }
 
     async fn write(&self, writer: &mut Writer) {
-        let (mut frames, mut needed_at) = (Vec::new(), Instant::now());
+        let (mut frames, mut needed_at) = (Frames::default(), Instant::now());
         loop {
             self.wanted().await;
             let _paid = {
@@ -161,7 +168,7 @@ impl Outbox {
             if frames.len() > BACKLOG_BYTES {
                 self.emptied.notify_one();
             }
-            if writer.send_framed(&frames).await.is_err() {
+            if writer.send_frames(&frames).await.is_err() {
                 return;
             }
             if frames.len() > SMALL_BYTES {
@@ -170,18 +177,18 @@ impl Outbox {
             frames.clear();
             let is_unneeded = frames.capacity() > SMALL_BYTES && needed_at.elapsed() > KEPT_FOR;
             if is_unneeded || frames.capacity() > self.idle_bytes {
-                frames = Vec::new();
+                frames = Frames::default();
             }
         }
     }
 
     /// Returns whether the outbox was empty. Nothing follows a frame that was lost, so a connection
     /// has no gaps.
-    fn append(&self, value: &impl Serialize) -> bool {
+    fn append(&self, push: impl FnOnce(&mut Frames) -> Result<(), FrameError>) -> bool {
         let mut state = self.state.lock();
         let waiting = state.frames.len();
         let has_room = !state.overflowed && waiting < OUTBOX_BYTES;
-        if !(has_room && append_frame(value, &mut state.frames).is_ok() && self.pay(&mut state)) {
+        if !(has_room && push(&mut state.frames).is_ok() && self.pay(&mut state)) {
             state.overflowed = true;
             self.overflowed.notify_one();
         }

@@ -8,9 +8,9 @@ use super::requests::{IDLE_BYTES, Requests};
 use crate::node::{Holding, Maps, Outbox};
 use std::sync::Arc;
 use tablestack_net::{Budget, Connection, FrameError, Role};
-use tablestack_wire::Stamp;
 use tablestack_wire::frames::{Ask, Request, Response, Tell};
 use tablestack_wire::limits::BLOCK_BYTES;
+use tablestack_wire::{Format, Stamp};
 use tokio::sync::Semaphore;
 
 /// What one connection may have in work. A larger request runs alone.
@@ -22,15 +22,22 @@ pub struct Blocks {
     holding: Arc<Holding>,
     outbox: Arc<Outbox>,
     role: Role,
+    format: Format,
     in_work: Arc<Semaphore>,
     /// What may yet be read for all connections of the asker's credential.
     fetching: Arc<Semaphore>,
 }
 
 impl Blocks {
-    pub fn new(holding: Arc<Holding>, outbox: Arc<Outbox>, role: Role, budget: &Budget) -> Blocks {
+    pub fn new(
+        holding: Arc<Holding>,
+        outbox: Arc<Outbox>,
+        role: Role,
+        format: Format,
+        budget: &Budget,
+    ) -> Blocks {
         let in_work = Arc::new(Semaphore::new(CONNECTION_BYTES));
-        Blocks { holding, outbox, role, in_work, fetching: budget.fetching.clone() }
+        Blocks { holding, outbox, role, format, in_work, fetching: budget.fetching.clone() }
     }
 
     /// Returns once the work has begun. The work goes on even if the connection ends.
@@ -43,6 +50,7 @@ impl Blocks {
         let own = self.in_work.clone().acquire_many_owned(cost).await;
         let shared = shared.clone().acquire_many_owned(cost).await;
         let (holder, outbox, role) = (self.holding.holder.clone(), self.outbox.clone(), self.role);
+        let format = self.format;
         tokio::spawn(async move {
             let tell = |tell| outbox.send(&Response { stamp: Stamp::default(), tell });
             let answer = holder
@@ -51,7 +59,8 @@ impl Blocks {
                     std::future::ready(())
                 })
                 .await;
-            tell(Tell::Answer { id, answer });
+            outbox
+                .send_block(Response { stamp: Stamp::default(), tell: Tell::Answer { id, answer } }, format);
             drop((own, shared));
         });
     }
@@ -60,7 +69,7 @@ impl Blocks {
 /// Serves a connection to a holder that is no store.
 pub async fn serve(holding: Arc<Holding>, maps: Arc<Maps>, mut connection: Connection, budget: Budget) {
     let (outbox, role) = (Outbox::new(IDLE_BYTES, budget.unread.clone()), connection.peer.role);
-    let blocks = Blocks::new(holding, outbox.clone(), role, &budget);
+    let blocks = Blocks::new(holding, outbox.clone(), role, connection.format, &budget);
     let mut guard = Guard::new(connection.peer, maps, None);
     let mut requests = Requests { reader: &mut connection.reader, outbox: &outbox, role, budget: &budget };
     let read = async {

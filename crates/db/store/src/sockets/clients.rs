@@ -15,7 +15,7 @@ use tablestack_wire::cluster::StoreStatus;
 use tablestack_wire::cost::Cost;
 use tablestack_wire::frames::{Ask, Request, Response, SURVEY_ID, Tell};
 use tablestack_wire::roles::{Credential, Role};
-use tablestack_wire::{PartitionId, Refusal, Stamp, codec};
+use tablestack_wire::{Format, PartitionId, Refusal, Stamp, codec};
 
 struct Client {
     node: Arc<Node>,
@@ -50,7 +50,7 @@ pub async fn serve(node: Arc<Node>, id: ConnectionId, mut connection: Connection
         biased;
         () = outbox.drain_into(&mut connection.writer) => {}
         () = tell_of_maps(&node, role, &outbox), if role != Role::Store => {}
-        Err(error) = client.read(&mut connection.reader, &budget) => tracing::debug!(%error, "a client has gone"),
+        Err(error) = client.read(&mut connection.reader, connection.format, &budget) => tracing::debug!(%error, "a client has gone"),
     }
 }
 
@@ -71,9 +71,9 @@ impl Drop for Client {
 }
 
 impl Client {
-    async fn read(&mut self, reader: &mut Reader, budget: &Budget) -> Result<(), FrameError> {
+    async fn read(&mut self, reader: &mut Reader, format: Format, budget: &Budget) -> Result<(), FrameError> {
         let outbox = self.outbox.clone();
-        let blocks = Blocks::new(self.node.holding.clone(), outbox.clone(), self.peer.role, budget);
+        let blocks = Blocks::new(self.node.holding.clone(), outbox.clone(), self.peer.role, format, budget);
         let mut requests = Requests { reader, outbox: &outbox, role: self.peer.role, budget };
         loop {
             let Arrival { request, bytes, room: _room } = requests.next().await?;

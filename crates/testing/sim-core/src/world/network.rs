@@ -19,7 +19,7 @@ use std::time::Duration;
 use tablestack_driver::network as client;
 use tablestack_engine::Database;
 use tablestack_replica::{ConnectionId, PeerMessage};
-use tablestack_wire::frames::{Request, Response};
+use tablestack_wire::frames::{Ask, Request, Response};
 use tablestack_wire::{Epoch, Name, NodeId, PartitionId, Refusal};
 use tokio::sync::oneshot;
 
@@ -369,11 +369,15 @@ async fn dial(sim: Arc<Sim>, client: Endpoint, server: Endpoint) -> io::Result<c
         world.network.connections.insert(id, Connection { client, server, responses });
         id
     };
-    let requests = sink::unfold(Socket { sim, id, client, server }, |socket, request: Request| async move {
-        let Socket { id, client, server, .. } = socket;
-        socket.sim.world().network.send(client, server, request, |request| Payload::Request(id, request));
-        Ok(socket)
-    });
+    let requests =
+        sink::unfold(Socket { sim, id, client, server }, |socket, mut request: Request| async move {
+            if let Ask::Put { blocks, .. } = &mut request.ask {
+                blocks.iter_mut().for_each(|block| *block = block.joined());
+            }
+            let Socket { id, client, server, .. } = socket;
+            socket.sim.world().network.send(client, server, request, |request| Payload::Request(id, request));
+            Ok(socket)
+        });
     Ok(client::Connection { requests: Box::pin(requests), responses: received.boxed() })
 }
 

@@ -257,7 +257,7 @@ fn a_holder_keeps_no_volume_whose_name_a_writer_has_invented() {
         // A serial number that is in use, one that is far off, and partitions that own nothing.
         for (owner, serial) in [(1, 1), (1, 1 << 50), (0, 1), (999, 1)] {
             let volume = VolumeId { owner: PartitionId(owner), serial, lock: secret.lock() };
-            let blocks = vec![BlockAt { offset: 0, checksum: checksum(b"junk"), bytes: "junk".into() }];
+            let blocks = vec![BlockAt::new(0, checksum(b"junk"), "junk".into())];
             let ask = Ask::Put { holder, volume, secret, blocks };
             connection.requests.send(Request { id: 0, stamp: Default::default(), ask }).await.unwrap();
             connection.responses.next().await.unwrap().unwrap();
