@@ -57,6 +57,10 @@ impl Queries for Service {
         Box::pin(async move { self.sql.serve(connection, &StoreSnapshots(snapshots)).await })
     }
 
+    fn say_farewell(&self) -> BoxFuture<'_, ()> {
+        Box::pin(self.sql.say_farewell())
+    }
+
     fn watch(&self, instruments: Instruments) -> io::Result<()> {
         let (access, gate, sessions) = (self.access.clone(), self.gate.clone(), self.sql.sessions());
         team_bytes::count_in_background(access.clone(), sessions.clone(), instruments.clone())?;

@@ -19,6 +19,8 @@ use tokio::net::TcpStream;
 pub const UNAVAILABLE: &str = "57P03";
 /// The SQLSTATE of a statement under which a store has failed.
 pub const STORE_LOST: &str = "57P02";
+/// The SQLSTATE of the notice that a store is stopping on purpose.
+pub const STOPPING: &str = "57P01";
 /// A store that hangs up sooner after a statement was sent is not taken to have died of it.
 const HARMLESS: Duration = Duration::from_secs(1);
 /// The SQLSTATE of a statement that the role may not run.
@@ -109,6 +111,7 @@ pub struct Client {
     has_set: bool,
     /// When the latest statements were sent, if they only read.
     sent_at: Option<Instant>,
+    is_store_stopping: bool,
     /// Whether the latest statements only read, and depend on nothing that earlier ones have left in this session.
     pub(crate) could_run_elsewhere: bool,
 }
@@ -129,6 +132,7 @@ impl Client {
             is_in_transaction: false,
             has_set: false,
             sent_at: None,
+            is_store_stopping: false,
             could_run_elsewhere: false,
         }
     }
@@ -170,6 +174,10 @@ impl Client {
                 }
                 Told::ErrorResponse(error) => {
                     self.failure = Some(failure(&error.fields));
+                    continue;
+                }
+                Told::NoticeResponse(notice) => {
+                    self.is_store_stopping |= notice.fields.contains(&(b'C', STOPPING.into()));
                     continue;
                 }
                 Told::CopyOutResponse(_) => {
@@ -234,7 +242,7 @@ impl Client {
 
     fn hung_up(&mut self, error: io::Error) -> Error {
         let has_died = matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset);
-        if !(has_died && self.sent_at.is_some_and(|at| at.elapsed() > HARMLESS)) {
+        if self.is_store_stopping || !(has_died && self.sent_at.is_some_and(|at| at.elapsed() > HARMLESS)) {
             return error.into();
         }
         self.is_open = false;

@@ -5,5 +5,7 @@
 mod client;
 mod login;
 
-pub use client::{Client, Column, ColumnKind, Error, FORBIDDEN, Piece, STORE_LOST, UNAVAILABLE, only_read};
+pub use client::{
+    Client, Column, ColumnKind, Error, FORBIDDEN, Piece, STOPPING, STORE_LOST, UNAVAILABLE, only_read,
+};
 pub use login::{Directions, Login, directions};

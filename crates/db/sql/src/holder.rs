@@ -5,6 +5,7 @@
 
 use crate::catalog::Catalog;
 use crate::error::{Error, Result};
+use crate::farewell::Farewell;
 use crate::plan::{Engine, Local, counted, run_fragment};
 use crate::snapshot::{Allowance, Asked, Cluster, Dialer, Epochs, HEARTBEAT, Reply, Request};
 use crate::sync::lock;
@@ -72,6 +73,7 @@ pub struct Holder {
     context: Arc<TaskContext>,
     threads: Handle,
     gate: Gate,
+    pub farewell: Farewell,
     /// By this much all snapshots together may make even a full store grow.
     allowed_bytes: u64,
     /// But by no more than this beyond its limit.
@@ -88,6 +90,7 @@ impl Holder {
             context: engine.context(),
             threads,
             gate,
+            farewell: Farewell::default(),
             allowed_bytes: cluster.limits.memory_bytes as u64,
             excess_bytes: cluster.limits.store_memory_bytes as u64,
             patience: cluster.limits.timeout + GRACE,
@@ -290,8 +293,12 @@ impl Holder {
         };
         let mut running = JoinSet::new();
         running.spawn_on(produce, &self.threads);
+        let mut duty = self.farewell.duty();
         loop {
-            let reply = timeout(HEARTBEAT, queue.recv()).await.unwrap_or(Some(Reply::Working));
+            let reply = tokio::select! {
+                reply = timeout(HEARTBEAT, queue.recv()) => reply.unwrap_or(Some(Reply::Working)),
+                true = duty.is_due() => return writer.send(&Reply::HangUpAfterwards).await.and(Err(FrameError::Closed)),
+            };
             let reply = reply.unwrap_or_else(|| Reply::Failed(Error::panicked()));
             writer.send(&reply).await?;
             if !matches!(reply, Reply::Working | Reply::Data(_)) {

@@ -17,7 +17,7 @@
 //!
 //! The modules, from the bottom up:
 //!
-//! - `sync`, `limits`, `error`, `visiting` and `mapping` are used by all, and `dialect` has the expressions.
+//! - `sync`, `limits`, `error`, `farewell`, `visiting` and `mapping` are used by all, and `dialect` has the expressions.
 //! - `snapshot` takes global snapshots, `view` says how rows are read from one, and `catalog` lists the views.
 //! - `plan` is the query engine, and `holder` runs its fragments for other stores.
 //! - `session` runs statements, `alarm` stops them, and `wire` speaks the protocol.
@@ -27,6 +27,7 @@ mod alarm;
 mod catalog;
 mod dialect;
 mod error;
+mod farewell;
 mod holder;
 mod limits;
 mod mapping;

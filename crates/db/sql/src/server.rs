@@ -90,7 +90,7 @@ impl Server {
             Cluster::new(&access, node, &map, limits)?,
         );
         let pool = Pool::new(Setup { access: access.clone(), node, map, limits })?;
-        let relay = Arc::new(Relay::new(pool, limits.timeout));
+        let relay = Arc::new(Relay::new(pool, limits.timeout, holder.farewell.clone()));
         let port = Port::new(&access, gate.clone(), relay.clone())?;
         let sessions = Sessions { relay, threads: threads.handle().clone() };
         threads.spawn(port.serve(tokio::net::TcpListener::from_std(listener)?));
@@ -99,6 +99,11 @@ impl Server {
 
     pub fn sessions(&self) -> Sessions {
         self.sessions.clone()
+    }
+
+    /// Tells its clients and the other stores that it is about to stop on purpose.
+    pub async fn say_farewell(&self) {
+        self.holder.farewell.say().await;
     }
 
     /// Serves a connection to the store's own port: a client that wants to know how to log in, or a store

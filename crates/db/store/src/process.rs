@@ -109,6 +109,9 @@ pub fn serve(
     if matches!(outcome, Err(StoreError::Superseded(_))) {
         revocations::forget(&node.settings);
     }
+    if outcome.is_ok() {
+        runtime.block_on(queries.say_farewell());
+    }
     // The query engine has a runtime of its own, which would panic if a socket thread were the last to drop it.
     mem::forget(queries);
     end_sockets(runtime);

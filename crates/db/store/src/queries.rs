@@ -16,6 +16,9 @@ pub trait Queries: Send + Sync {
         snapshots: Snapshots,
     ) -> Pin<Box<dyn Future<Output = ()> + Send + '_>>;
 
+    /// Comes before a store that stops on purpose hangs up.
+    fn say_farewell(&self) -> Pin<Box<dyn Future<Output = ()> + Send + '_>>;
+
     /// Called once, as the store starts.
     fn watch(&self, instruments: Instruments) -> io::Result<()>;
 }

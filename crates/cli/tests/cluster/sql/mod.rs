@@ -12,6 +12,7 @@ mod postgres;
 mod prompt;
 mod settings;
 mod snapshots;
+mod stopping;
 mod stored;
 mod stuck;
 mod subqueries;

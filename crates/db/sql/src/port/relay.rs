@@ -2,15 +2,18 @@
 
 use super::cancellations::Cancellation;
 use crate::error::Error;
+use crate::farewell::{Duty, Farewell};
 use crate::runner::{Greeting, Pool, Runner};
 use crate::wire::READS_WITHIN;
 use bytes::BytesMut;
+use futures::future::OptionFuture;
 use pgwire::error::ErrorInfo;
 use pgwire::messages::Message;
-use pgwire::messages::response::ErrorResponse;
+use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use std::io;
 use std::pin::pin;
 use std::time::Duration;
+use tablestack_sql_client::STOPPING;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -23,11 +26,12 @@ pub struct Relay {
     pool: Pool,
     /// How long a client may leave an answer unread.
     patience: Duration,
+    farewell: Farewell,
 }
 
 impl Relay {
-    pub fn new(pool: Pool, statement_timeout: Duration) -> Relay {
-        Relay { pool, patience: statement_timeout + READS_WITHIN }
+    pub fn new(pool: Pool, statement_timeout: Duration, farewell: Farewell) -> Relay {
+        Relay { pool, patience: statement_timeout + READS_WITHIN, farewell }
     }
 
     /// Returns when the session has ended.
@@ -78,11 +82,21 @@ impl Relay {
         position: &mut Position,
     ) -> io::Result<()> {
         let mut buffer = vec![0; 64 << 10];
-        while let Ok(count @ 1..) = runner.read(&mut buffer).await {
-            position.pass(&buffer[..count]);
-            self.write(client, &buffer[..count]).await?;
+        let mut duty = Some(self.farewell.duty());
+        loop {
+            let due = duty.as_mut().filter(|_| position.is_between_messages()).map(Duty::is_due);
+            tokio::select! {
+                read = runner.read(&mut buffer) => {
+                    let Ok(count @ 1..) = read else { return Ok(()) };
+                    position.pass(&buffer[..count]);
+                    self.write(client, &buffer[..count]).await?;
+                }
+                Some(true) = OptionFuture::from(due) => {
+                    self.write(client, &notice_of_stop()?).await?;
+                    duty = None;
+                }
+            }
         }
-        Ok(())
     }
 
     async fn write(&self, client: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
@@ -112,6 +126,13 @@ fn last_words(error: &Error) -> io::Result<BytesMut> {
     let message = format!("{}. This has ended the session", error.summary());
     let mut bytes = BytesMut::new();
     ErrorResponse::from(ErrorInfo::new("FATAL".into(), error.state().into(), message)).encode(&mut bytes)?;
+    Ok(bytes)
+}
+
+fn notice_of_stop() -> io::Result<BytesMut> {
+    let notice = ErrorInfo::new("WARNING".into(), STOPPING.into(), "the store is stopping".into());
+    let mut bytes = BytesMut::new();
+    NoticeResponse::from(notice).encode(&mut bytes)?;
     Ok(bytes)
 }
 

@@ -187,7 +187,7 @@ impl Line {
                     continue;
                 }
                 Ok(Ok(Reply::HangUpAfterwards)) => {
-                    self.may_be_parked = false;
+                    (self.may_be_parked, self.is_toiling) = (false, false);
                     continue;
                 }
                 Ok(Ok(Reply::Data(data))) => Ok(Some(data)),

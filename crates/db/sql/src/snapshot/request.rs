@@ -52,7 +52,7 @@ pub enum Request {
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
     Working,
-    /// The store is short of files, so this line is not to be parked.
+    /// The store is short of files, or is stopping. So this line is not to be parked, and its end is no death.
     HangUpAfterwards,
     Data(Bytes),
     Done,

@@ -91,6 +91,10 @@ impl Queries for Sql {
         Box::pin(async move { self.0.serve(connection, &StoreSnapshots(snapshots)).await })
     }
 
+    fn say_farewell(&self) -> BoxFuture<'_, ()> {
+        Box::pin(self.0.say_farewell())
+    }
+
     fn watch(&self, _: Instruments) -> io::Result<()> {
         Ok(())
     }
