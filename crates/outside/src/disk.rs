@@ -124,17 +124,34 @@ impl Disk {
         self.mount_point(&self.follow(url)?.1).map(drop)
     }
 
+    /// The URL of a path without links, to which `spelled` has led. It keeps a prefix's own links.
+    fn name_of(&self, spelled: &Url, real: &Path) -> Option<Url> {
+        let (own, others): (Vec<_>, Vec<_>) =
+            self.prefixes.iter().partition(|it| path_of(spelled).starts_with(it));
+        let name_under =
+            |prefix: &PathBuf| Some(prefix.join(real.strip_prefix(prefix.canonicalize().ok()?).ok()?));
+        let named = own.into_iter().chain(others).find_map(name_under)?;
+        format!("file://{}", named.to_str()?).parse().ok()
+    }
+
+    fn describe(&self, url: Url, (opened, metadata): &(File, Metadata)) -> Result<Object> {
+        if !metadata.is_file() {
+            let what =
+                if metadata.is_dir() { "a folder, so its name must end in /" } else { "no regular file" };
+            return Err(OutsideError::Failed(format!("{url} is {what}")));
+        }
+        let real = fs::read_link(handle(opened)).ok().filter(|real| real != path_of(&url));
+        let real = real.and_then(|real| self.name_of(&url, &real)).filter(|real| *real != url);
+        let micros = metadata.mtime().saturating_mul(1_000_000).saturating_add(metadata.mtime_nsec() / 1000);
+        let time = Time(micros.max(0) as u64);
+        Ok(Object { url, real, size: metadata.size(), version: version(metadata), time })
+    }
+
     pub fn locate(&self, folder: &Url) -> Result<Location> {
         self.refresh_folders_above(folder);
         let (existing, real) = self.follow(folder)?;
         let mount_point = self.mount_point(&real)?;
-        let (own, others): (Vec<_>, Vec<_>) =
-            self.prefixes.iter().partition(|it| path_of(folder).starts_with(it));
-        let name_under =
-            |prefix: &PathBuf| Some(prefix.join(real.strip_prefix(prefix.canonicalize().ok()?).ok()?));
-        let named = own.into_iter().chain(others).find_map(name_under);
-        let url = named.and_then(|it| format!("file://{}", it.to_str()?).parse::<Url>().ok());
-        let url = url.and_then(|it| it.join(existing.suffix_of(folder)?).ok());
+        let url = self.name_of(folder, &real).and_then(|it| it.join(existing.suffix_of(folder)?).ok());
         let text = |path: &Path| path.to_string_lossy().into_owned();
         Ok(Location {
             url: url.unwrap_or_else(|| folder.clone()),
@@ -145,8 +162,8 @@ impl Disk {
 
     pub fn find(&self, url: Url) -> Result<Option<Found>> {
         self.refresh_folders_above(&url);
-        let Some((_, metadata)) = self.look(&url)? else { return self.require_mounted(&url).map(|()| None) };
-        Ok(Some(Found { object: describe(url, &metadata)?, tag: None }))
+        let Some(found) = self.look(&url)? else { return self.require_mounted(&url).map(|()| None) };
+        Ok(Some(Found { object: self.describe(url, &found)?, tag: None }))
     }
 
     /// It stops when it has more than `limit` names.
@@ -175,7 +192,7 @@ impl Disk {
                         listing.folders.push(url.clone());
                         unlisted.push(url);
                     }
-                    Some((_, metadata)) => listing.objects.push(describe(url, &metadata)?),
+                    Some(found) => listing.objects.push(self.describe(url, &found)?),
                 }
                 if listing.objects.len() + listing.folders.len() > limit {
                     return Ok(Some(listing));
@@ -393,15 +410,6 @@ fn path_of(url: &Url) -> &Path {
 fn version(it: &Metadata) -> String {
     let times = format!("{}.{:09} {}.{:09}", it.mtime(), it.mtime_nsec(), it.ctime(), it.ctime_nsec());
     format!("{} {} {times}", it.ino(), it.size())
-}
-
-fn describe(url: Url, metadata: &Metadata) -> Result<Object> {
-    if !metadata.is_file() {
-        let what = if metadata.is_dir() { "a folder, so its name must end in /" } else { "no regular file" };
-        return Err(OutsideError::Failed(format!("{url} is {what}")));
-    }
-    let micros = metadata.mtime().saturating_mul(1_000_000).saturating_add(metadata.mtime_nsec() / 1000);
-    Ok(Object { url, size: metadata.size(), version: version(metadata), time: Time(micros.max(0) as u64) })
 }
 
 fn explain(url: &Url, error: io::Error) -> OutsideError {

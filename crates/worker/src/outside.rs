@@ -26,6 +26,8 @@ pub enum OutsideError {
 #[derive(Clone, Debug)]
 pub struct Object {
     pub url: Url,
+    /// Where it is, if `url` leads there through a link. See [`Location::url`].
+    pub real: Option<Url>,
     pub size: u64,
     /// An ETag, or a file's inode, size and times. It changes whenever the bytes do.
     pub version: String,

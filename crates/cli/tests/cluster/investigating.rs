@@ -269,6 +269,42 @@ fn a_step_that_is_just_long_is_blamed_on_no_worker() {
 }
 
 #[test]
+fn lineage_passes_through_links_on_a_shared_disk() {
+    let shared = tempfile::tempdir().unwrap();
+    let outside = format!("file://{}", shared.path().display());
+    fs::create_dir(shared.path().join("v1")).unwrap();
+    for (link, target) in [("latest", "v1"), ("last", "v1/second")] {
+        std::os::unix::fs::symlink(target, shared.path().join(link)).unwrap();
+    }
+    let cluster = Cluster::start(&["--partitions=2", "--workers=1", "--outside", &outside]);
+    cluster.put("/sample", b"bad");
+    let url = |name| format!("{outside}/{name}");
+    for (from, to) in [
+        ("/sample".into(), url("v1/first")),
+        (url("latest/first"), url("latest/second")),
+        (url("last"), "/report".into()),
+    ] {
+        cluster
+            .run(&[
+                "exec",
+                &format!("--input=a={from}"),
+                &format!("--output=b={to}"),
+                "--",
+                "sh",
+                "-c",
+                "cp a b",
+            ])
+            .ok();
+    }
+    for (arguments, end) in
+        [(&["/sample", "--downstream"][..], "wrote /report"), (&["/report"], "read /sample")]
+    {
+        let rows = lineage(&cluster, arguments);
+        assert!(rows.iter().any(|row| row.ends_with(end)), "{rows:?}");
+    }
+}
+
+#[test]
 fn lineage_passes_an_outside_file_whose_mode_has_changed_and_tells_of_one_that_was_edited() {
     let shared = tempfile::tempdir().unwrap();
     let (file, outside) = (shared.path().join("bam"), format!("file://{}", shared.path().display()));
@@ -335,18 +371,22 @@ fn a_walk_keeps_to_the_memory_of_queries_and_no_query_is_repeated_after_its_stor
     }
 
     let leader = cluster.leader(1);
-    let ticks = || {
-        let stat = fs::read_to_string(format!("/proc/{}/stat", cluster.node(&leader).pid.unwrap())).unwrap();
+    let ticks = |leader: &str| {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", cluster.node(leader).pid.unwrap())).unwrap();
         stat.rsplit_once(") ").unwrap().1.split(' ').nth(11).unwrap().parse::<u64>().unwrap()
     };
     let scans =
         Vec::from_iter((0..200).map(|n| format!("select count(*) from lineage where record % 997 = {n}")));
     let (mut query, idle) = (
         cluster.command(&["sql", &format!("select sum(n) from ({}) t(n)", scans.join(" union all "))]),
-        ticks(),
+        ticks(&leader),
     );
     let asking = thread::spawn(move || Outcome::of(&mut query, b""));
-    eventually("the leader works on the query", || ticks() > idle + 200 || asking.is_finished());
+    eventually("the leader works on the query", || ticks(&leader) > idle + 200 || asking.is_finished());
+    cluster.terminate(&leader);
+    let (leader, idle) = (cluster.leader(1), ticks(&cluster.leader(1)));
+    eventually("the next leader works on the query", || ticks(&leader) > idle + 200 || asking.is_finished());
+    assert!(!asking.is_finished(), "a stop is no death: {}", asking.join().unwrap().stderr);
     cluster.kill(&[&leader]);
     asking.join().unwrap().fails(3, "while it worked on the statement");
 }

@@ -62,6 +62,8 @@ pub async fn run(attempt: &mut Attempt, outputs: Vec<Url>) -> Result<Outcome, At
         if real != url {
             attempt.write_blocks(real.copy(), 0, Box::pin(stream::empty()), false).await?;
             attempt.add_step(FileOp::Seal { path: real.copy(), imprint: imprint.clone() }).await?;
+            let access = OutsideAccess { wrote: true, url: real, version: version.clone(), copy: None };
+            attempt.note_access(access).await?;
         }
         attempt.add_step(FileOp::Seal { path: url.copy(), imprint }).await?;
         attempt.note_access(OutsideAccess { wrote: true, url, version, copy: None }).await?;

@@ -103,7 +103,7 @@ pub async fn pin(attempt: &Attempt, inputs: Vec<(String, Url)>) -> Result<Vec<In
     }
 }
 
-/// Tells the lineage what the program is given.
+/// Tells the lineage what the program is given. A file behind a link has both its names there.
 pub async fn note(attempt: &mut Attempt, inputs: &[Input]) -> Result<(), AttemptError> {
     for Item { object, made, .. } in inputs.iter().flat_map(|input| &input.items) {
         let (url, version, copy) = match (object, made) {
@@ -111,7 +111,9 @@ pub async fn note(attempt: &mut Attempt, inputs: &[Input]) -> Result<(), Attempt
             (None, Some(made)) => (made.url.clone(), String::new(), Some(made.inode)),
             (None, None) => continue,
         };
-        attempt.note_access(OutsideAccess { wrote: false, url, version, copy }).await?;
+        for url in object.iter().filter_map(|it| it.real.clone()).chain([url]) {
+            attempt.note_access(OutsideAccess { wrote: false, url, version: version.clone(), copy }).await?;
+        }
     }
     Ok(())
 }
