@@ -62,7 +62,7 @@ pub(crate) struct Interpreters {
     idle: Mutex<Vec<Interpreter>>,
 }
 
-/// A job. Its key tells it from one that had the same id before a restore, and its realm changes when its team gets a directory.
+/// A job. Its key tells it from one that had the same id before a restore, and its realm changes with the cluster's first directory.
 type Job = (JobId, Option<JobKey>, Option<Box<Realm>>);
 /// The job, the slots and the [grants](Attempt::grants) of the tasks that an interpreter serves. Libraries choose their
 /// thread counts and their GPUs only once.

@@ -127,7 +127,9 @@ impl Task for Running {
     }
 
     fn stays_for_turn(&self) -> bool {
-        self.programs.as_deref().is_some_and(|it| it.standing.stays.load(Ordering::Relaxed))
+        self.programs.as_deref().is_some_and(|it| {
+            it.standing.stays.load(Ordering::Relaxed) && !it.standing.yields.load(Ordering::Relaxed)
+        })
     }
 
     fn vacate(&mut self) {

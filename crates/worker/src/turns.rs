@@ -25,6 +25,8 @@ pub struct Turns {
 pub struct Standing {
     pub waits: AtomicBool,
     pub stays: AtomicBool,
+    /// Set if it is to be returned all the same: its job is paused, or another worker is idle.
+    pub yields: AtomicBool,
 }
 
 #[derive(Clone, Default)]

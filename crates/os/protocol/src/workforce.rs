@@ -13,6 +13,15 @@ use std::collections::BTreeSet;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListWorkers;
 
+/// Asks a work partition whether a wide task that waits for a turn at its worker should be given back. It should if its job
+/// is paused there, or if an idle worker there could take it. Since format 15.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShouldReturn {
+    pub job: JobId,
+    /// Its slots and needs, unless there may be workers that it must avoid.
+    pub seeks: Option<(u32, Needs)>,
+}
+
 /// Reads a page of a job's ready tasks that are wide or have needs: the largest of each queue.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListDemanding {

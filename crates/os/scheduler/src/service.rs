@@ -24,7 +24,7 @@ use tablestack_protocol::remnants::GivePaths;
 use tablestack_protocol::sections::ReadSection;
 use tablestack_protocol::steering::{AwaitSteering, HoldTask};
 use tablestack_protocol::tasks::{CancelTask, ExplainTask, ListTasks, Submit};
-use tablestack_protocol::workforce::{ListDemanding, ListWorkers};
+use tablestack_protocol::workforce::{ListDemanding, ListWorkers, ShouldReturn};
 use tablestack_protocol::{Format, JobId, LeaseId, SessionId};
 use tablestack_tables::warm::Group;
 
@@ -49,6 +49,7 @@ impl Service for Scheduler {
         Stored::read::<AwaitSteering>(),
         Stored::read::<ListWorkers>(),
         Stored::read::<ListDemanding>(),
+        Stored::read::<ShouldReturn>(),
         Stored::call::<SaveLog>(),
         Stored::call::<CancelTask>(),
         Stored::call::<HoldTask>(),

@@ -40,7 +40,7 @@ use tablestack_protocol::tasks::{CancelTask, ExplainTask, ListTasks, Submit};
 use tablestack_protocol::volumes::{
     GetSharers, GetSites, LocateBlocks, NoteBlocks, OpenVolume, TouchVolumes,
 };
-use tablestack_protocol::workforce::{ListDemanding, ListWorkers};
+use tablestack_protocol::workforce::{ListDemanding, ListWorkers, ShouldReturn};
 
 macro_rules! any_of {
     ($list:ident: $($name:ident),+) => {
@@ -88,7 +88,7 @@ any_of!(Read:
     LocateBlocks, ReadLog, ReadValues, ReadEndings, FindEnding, AwaitRound, ReadSection, ListWorkers,
     ListDemanding, IsLive, FindConflict, HasHadWriter, GetDirectoryTimes, GetSharers, GetSites, Review, ListHolders, GetProtection,
     LocatePlace, MarkSent, AwaitMark,
-    AwaitSteering
+    AwaitSteering, ShouldReturn
 );
 
 impl Call {

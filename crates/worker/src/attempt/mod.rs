@@ -14,6 +14,7 @@ mod live_log;
 mod outputs;
 mod prefetch;
 mod read_ahead;
+mod staying;
 mod stopwatch;
 
 pub use ending::Ending;

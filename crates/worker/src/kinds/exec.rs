@@ -150,7 +150,7 @@ async fn run_in_sandbox(
     let kept = KeptInputs::of(attempt, &inputs);
     kept.require_spared(outputs.iter().map(|(_, path)| path))?;
     let host = attempt.host();
-    let _turn = host.programs.take(attempt.claim()).await;
+    let _turn = attempt.await_turn(host.programs.take(attempt.claim())).await;
     let _room = attempt.promise_room();
     let mut sandbox = attempt.open_sandbox().await?;
     program_inputs::give(attempt, &mut *sandbox, inputs).await?;

@@ -42,7 +42,8 @@ pub async fn run(attempt: &mut Attempt, call: Bytes, temporary: Vec<Path>) -> Re
     };
     let Assignment { job, id, attempt: number, slots, inputs, .. } = &attempt.assignment;
     let takes_large = early.is_none() && !preface.takes.is_empty();
-    let turn = Box::pin(interpreters.turns.take(*job, attempt.claim(), takes_large)).await;
+    let turn =
+        attempt.await_turn(Box::pin(interpreters.turns.take(*job, attempt.claim(), takes_large))).await;
     let room = attempt.promise_room();
     if room.is_some() {
         sandboxes.keep_promises().await;

@@ -31,6 +31,28 @@ fn a_wide_program_keeps_its_place_for_a_turn() {
 }
 
 #[test]
+fn a_wide_program_gives_up_its_place_for_a_pause_and_for_an_idle_worker() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0", "--partitions=8"]);
+    let _busy = cluster.start_worker(&["--slots=16", "--programs=2"]);
+    let began = cluster.path("began");
+    cluster
+        .with_job("submit", "first", [script("it", &format!("touch {began}; sleep 3600"), json!({}))])
+        .ok();
+    eventually("the first program runs", || fs::exists(&began).unwrap());
+    let mut wide = script("it", "true", json!({}));
+    wide["slots"] = 2.into();
+    cluster.with_job("submit", "wide", [wide]).ok();
+    cluster.await_state("wide", "it", "running");
+    cluster.run(&["job", "pause", "wide"]).ok();
+    cluster.await_state("wide", "it", "ready");
+    cluster.run(&["job", "resume", "wide"]).ok();
+    cluster.await_state("wide", "it", "running");
+    let _idle = cluster.start_worker(&["--slots=16", "--programs=2"]);
+    cluster.await_state("wide", "it", "done");
+    cluster.run(&["job", "cancel", "first"]).ok();
+}
+
+#[test]
 fn a_worker_whose_tasks_are_held_is_not_idle() {
     let cluster = Cluster::start(&BARE);
     cluster.with_job("submit", "long", [json!({"id": "it", "sim": {"sleep_ms": 600_000}})]).ok();

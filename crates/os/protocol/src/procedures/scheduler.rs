@@ -13,7 +13,7 @@ use crate::sections::{Continuation, ReadSection};
 use crate::steering::{AwaitSteering, HoldTask};
 use crate::tasks::{Backlog, CancelTask, ExplainTask, Explanation, ListTasks, Submit, TaskPage, TaskState};
 use crate::tickets::{Gives, Reaches};
-use crate::workforce::{Demanding, ListDemanding, ListWorkers, Sighting};
+use crate::workforce::{Demanding, ListDemanding, ListWorkers, ShouldReturn, Sighting};
 use crate::{Limit, Refusal, SessionId, codec, ensure, limits};
 
 tablestack_wire::procedures! {
@@ -41,6 +41,7 @@ tablestack_wire::procedures! {
     20: CloseRelay -> u32, needs Submit to "submit or steer jobs";
     30: AwaitSteering -> (), needs Watch to "look at jobs";
     31: HoldTask -> (), needs Submit to "submit or steer jobs";
+    32: ShouldReturn -> bool, needs Work to "run tasks";
     40: ReleaseValues -> (), needs Submit to "submit or steer jobs";
 }
 
@@ -272,3 +273,4 @@ impl Read for AwaitRound {}
 impl Read for AwaitSteering {}
 impl Read for ListWorkers {}
 impl Read for ListDemanding {}
+impl Read for ShouldReturn {}

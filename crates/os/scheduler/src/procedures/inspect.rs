@@ -7,11 +7,12 @@ use std::time::Duration;
 use tablestack_engine::{Query, System};
 use tablestack_protocol::jobs::AwaitRound;
 use tablestack_protocol::limits::{LEASE_TICKS, PAGE_BYTES, PAGE_ROWS, TICK};
+use tablestack_protocol::resources::Needs;
 use tablestack_protocol::roles::Credential;
 use tablestack_protocol::tasks::{
     ExplainTask, Explanation, ListTasks, Obstacle, TaskFilter, TaskPage, TaskState,
 };
-use tablestack_protocol::workforce::{Demanding, ListDemanding, ListWorkers, Sighting};
+use tablestack_protocol::workforce::{Demanding, ListDemanding, ListWorkers, ShouldReturn, Sighting};
 use tablestack_protocol::{JobId, Refusal, SessionId, TaskNumber, Time, WorkerId, ensure};
 
 /// How many rows one page looks at, whether or not they pass its filter.
@@ -99,6 +100,24 @@ impl Query<Scheduler> for AwaitRound {
 impl Query<Scheduler> for ListWorkers {
     fn answer(&self, scheduler: &Scheduler, system: &System) -> Result<Vec<Sighting>, Refusal> {
         Ok(scheduler.sightings(system.now()))
+    }
+}
+
+impl Query<Scheduler> for ShouldReturn {
+    fn answer(&self, scheduler: &Scheduler, system: &System) -> Result<bool, Refusal> {
+        let has_idle_worker = |(slots, needs): &(u32, Needs)| {
+            scheduler.available_sessions(system.ticks()).any(|(id, session)| {
+                session.free() == session.capacity
+                    && session.capacity >= *slots
+                    && !scheduler.health.is_set_aside(id.worker)
+                    && scheduler
+                        .worker_rows
+                        .get(&id.worker)
+                        .is_some_and(|it| it.worker.equipment.suits(needs))
+            })
+        };
+        let is_paused = scheduler.parts.get(&self.job).is_some_and(|part| part.steering.paused);
+        Ok(is_paused || self.seeks.as_ref().is_some_and(has_idle_worker))
     }
 }
 
