@@ -2,7 +2,7 @@
 
 **The problem.** A team's directory was closed at the stores, but its files lay open on each worker that ran one of its tasks: in the task's folder, and in the cache of inputs. The options were weighed by reasoning, and only the chosen ones were built.
 
-A *realm* is the set of tasks that may read each other's files. Each team with a directory is one, admins are one, and all others share one. The lease names it, from the partition's map.
+A *realm* is the set of tasks that may read each other's files. Each team is one, since it may get a directory while its tasks run. Admins are one, and the submitters without a team share one. The lease names it, from the partition's map.
 
 | option | verdict |
 | --- | --- |

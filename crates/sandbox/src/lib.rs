@@ -22,6 +22,7 @@
 
 mod cache;
 mod cgroups;
+mod covered;
 mod executables;
 mod files;
 mod keeper;

@@ -2,6 +2,7 @@
 //! shrinks when they are idle.
 
 use crate::cache::random_name;
+use crate::covered::{Covered, await_gone};
 use crate::keeper::{cannot, no_folder};
 use crate::memory_files::{Anonymous, Socket};
 use crate::places::{Place, Places};
@@ -91,6 +92,7 @@ struct Pool {
     settings: Settings,
     tethers: Tethers,
     places: Places,
+    covered: Arc<Covered>,
     /// Longest idle first.
     idle: Mutex<VecDeque<(Keeper, Instant)>>,
     told_to_stop_at: OnceLock<Instant>,
@@ -134,6 +136,7 @@ impl Keepers {
             arguments: arguments.iter().map(|&argument| argument.into()).collect(),
             environment,
             places,
+            covered: Covered::new(common.cache.realms.clone()),
             tethers: Tethers::of(&settings),
             settings,
             idle: Mutex::default(),
@@ -231,9 +234,13 @@ impl Pool {
         let mut settings =
             Settings { share: place.share.clone(), ..self.tethers.follow(self.settings.clone()) };
         if let Some(share) = place.share.clone() {
-            settings.hidden.push(share.top().into());
+            // The common cache has what all teams read before the first directory was set.
+            settings.hidden.extend([share.top().into(), self.places.common.cache.folder.clone()]);
             let prepared = tokio::task::spawn_blocking(move || share.prepare()).await;
             prepared.unwrap_or_else(|panic| Err(panic.into())).map_err(no_folder(&settings.scratch))?;
+            let uncovered = self.covered.end_uncovered().await;
+            self.idle().retain(|(keeper, _)| !keeper.timer.has_expired());
+            await_gone(uncovered).await?;
         }
         Ok(settings)
     }
@@ -354,6 +361,9 @@ impl Pool {
         let id = child.id();
         let mut process = Process::new(child, life, home, self.user);
         let timer = Arc::new(timer);
+        if place.share.is_some() {
+            self.covered.add(&timer);
+        }
         process.put_under(&self.warden, timer.clone())?;
         let (answers, thread) = (BufReader::new(answers), thread::current().id());
         let saves = Arc::new(Callers::of(id, self.user)?);
@@ -635,6 +645,7 @@ impl Drop for Hired {
     fn drop(&mut self) {
         let close = if self.is_cleared { Vec::new() } else { talk::frame(&Request::Close) };
         if let Some(mut keeper) = self.keeper.take().filter(|keeper| !keeper.owes_answer && !self.is_running)
+            && !keeper.timer.has_expired()
             && (close.is_empty() || keeper.requests.try_write(&close).is_ok_and(|len| len == close.len()))
         {
             keeper.unsent.clear();

@@ -102,7 +102,7 @@ fn modified(folder: &Path) -> Option<SystemTime> {
 }
 
 /// A device, an inode, and when that was made, since its number may be used again.
-type Identity = (u64, u64, Option<SystemTime>);
+pub type Identity = (u64, u64, Option<SystemTime>);
 
 /// The table of the worker's mounts. A keeper that hides the secrets has a copy, which later mounts may never reach.
 pub struct Mounts(File);
@@ -161,6 +161,6 @@ impl Secrets for Survey {
     }
 }
 
-fn identity(path: &Path) -> Option<Identity> {
+pub fn identity(path: &Path) -> Option<Identity> {
     fs::metadata(path).ok().map(|found| (found.dev(), found.ino(), found.created().ok()))
 }

@@ -8,12 +8,15 @@ use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFl
 use nix::time::{self, clock_gettime};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 use tablestack_worker::sandbox::{SandboxError, Watchdog};
 use tokio::sync::watch;
 
 pub struct Timer {
     timer: TimerFd,
+    /// Whether it has fired for good.
+    has_expired: Mutex<bool>,
     /// This channel has no receiver once the keeper and all its programs have gone.
     life: watch::Sender<()>,
 }
@@ -29,7 +32,22 @@ impl Timer {
     pub fn new() -> io::Result<(Timer, Life)> {
         let timer = TimerFd::new(ClockId::CLOCK_BOOTTIME, TimerFlags::TFD_CLOEXEC)?;
         let (sender, life) = watch::channel(());
-        Ok((Timer { timer, life: sender }, life))
+        Ok((Timer { timer, has_expired: Mutex::new(false), life: sender }, life))
+    }
+
+    /// Ends the keeper's program, and lets it run no other.
+    pub fn expire(&self) {
+        let mut has_expired = self.has_expired.lock().unwrap_or_else(PoisonError::into_inner);
+        *has_expired = true;
+        let _ = self.fire_at(Duration::from_nanos(1));
+    }
+
+    pub fn has_expired(&self) -> bool {
+        *self.has_expired.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn fire_at(&self, deadline: Duration) -> nix::Result<()> {
+        self.timer.set(Expiration::OneShot(deadline.into()), TimerSetTimeFlags::TFD_TIMER_ABSTIME)
     }
 
     /// The keeper's end, which is readable while the deadline has passed.
@@ -47,8 +65,12 @@ impl AsFd for Timer {
 #[async_trait]
 impl Watchdog for Timer {
     fn set(&self, deadline: Duration) -> Result<(), SandboxError> {
-        let set = self.timer.set(Expiration::OneShot(deadline.into()), TimerSetTimeFlags::TFD_TIMER_ABSTIME);
-        if set.is_ok() && uptime() < deadline { Ok(()) } else { Err(SandboxError::Interrupted) }
+        let has_expired = self.has_expired.lock().unwrap_or_else(PoisonError::into_inner);
+        if !*has_expired && self.fire_at(deadline).is_ok() && uptime() < deadline {
+            Ok(())
+        } else {
+            Err(SandboxError::Interrupted)
+        }
     }
 
     async fn gone(&self) {

@@ -61,9 +61,9 @@ pub enum Party {
 /// The tasks that may read each other's files on a worker's disk.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Realm {
-    /// Those that can read no closed directory. Any task may read their files.
+    /// Those of the submitters without a team. Any task may read their files.
     Open,
-    /// Those of a team that has a directory, or those [of admins](OF_ADMINS).
+    /// Those of a team, or those [of admins](OF_ADMINS). A team without a directory may get one while its tasks run.
     Closed(Name),
 }
 
@@ -198,8 +198,8 @@ impl Teams {
     pub fn realm_of(&self, party: &Party) -> Option<Realm> {
         (!self.directories.is_empty()).then(|| match party {
             Party::Trusted => Realm::Closed(Name::new_static(OF_ADMINS)),
-            Party::Team(team) if self.directory_of(team).is_some() => Realm::Closed(team.clone()),
-            Party::Team(_) => Realm::Open,
+            Party::Team(team) if team.is_empty() => Realm::Open,
+            Party::Team(team) => Realm::Closed(team.clone()),
         })
     }
 

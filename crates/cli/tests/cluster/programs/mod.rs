@@ -13,6 +13,7 @@ mod litter;
 mod live_logs;
 mod panics;
 pub mod pipeline;
+mod realms;
 mod resources;
 mod reuse;
 mod reuse_at_random;
