@@ -17,13 +17,23 @@ A hook of the script that writes into a *module* no longer does so in a task. Th
 ## Objects of the user's modules
 
 To send `SETTINGS` by name would lose what the program has assigned to it, which has always reached its functions. pickle also has no hook for a dict, so other references in the call would lead to a copy.
-So the copy is still sent. If it equals what the module had at first, it takes the module's contents and becomes the module's global.
+So the copy is still sent.
 
-These stay two objects, as before:
+**The rule.** Once a call is loaded, the script's names are bound to the module's own object, if that had the copy's contents when a call first named it, and if only the script's globals refer to the copy. The module's object is never replaced or written.
 
-- one that the program has changed, or that an earlier task changed before any call brought it;
-- one with more than 1,000 parts, or with instances among them, and one of an installed package;
-- one that the module also holds elsewhere, such as in a default or an instance.
+| option | verdict |
+| --- | --- |
+| The copy takes the module's contents, and becomes the module's global | The first design. A model found three wrong answers in it: an argument took earlier tasks' changes, a name followed the module's rebinding, and a module kept the first task's copy |
+| Always a copy, as cloudpickle does | Simplest, but a task's `SETTINGS["cutoff"] = n` would again miss the module's functions, which is plainer use than those three |
+| Bind the name whatever else refers to the copy | A default, as in `config=CONFIG`, would no longer be that global, which it is both in a pool and in cloudpickle |
+| Put the module's object into the pickler's memo | Exact, but it takes three passes to tell a call's data from its definitions. Not built |
+| **Bind the names if nothing else refers to the copy** | Chosen. Reference counts tell. A call gets either a pool's answer or cloudpickle's |
+
+These stay two objects:
+
+- one that the program has changed, or that an earlier task changed before any call named it;
+- one that the call also holds as an argument or a default, or deeper than in a list or dict among the script's globals;
+- one that is no tree of plain data and ordinary instances, and one of an installed package.
 
 ## Cost
 
@@ -35,3 +45,5 @@ Microseconds of one thread's time, the best of seven rounds, in three alternatin
 | names a frozen dataclass | 148 to 163 | 149 to 235 | 96 to 103 | 114 to 159 |
 | names a class of 200 methods and 200 constants | 1,221 to 1,338 | 776 to 1,374 | 818 to 987 | 552 to 955 |
 | names an imported dict of 20 entries | 14 to 16 | 21 to 37 | 15 to 16 | 15 to 24 |
+
+The last row is of the first design. Binding a name costs each task 25 µs for 20 entries. For 100,000 it costs 32 ms, beside 21 ms of unpickling, and 162 ms beside 116 if each entry is a list.

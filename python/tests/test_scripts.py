@@ -13,7 +13,7 @@ from numpy.lib.stride_tricks import as_strided, sliding_window_view
 from tablestack import memory_maps, pickling
 
 HELPERS = """
-import dataclasses, functools
+import collections, dataclasses, enum, functools
 class Absent: pass
 @dataclasses.dataclass
 class Config:
@@ -43,6 +43,22 @@ class Plugin:
     def __init_subclass__(cls):
         PLUGINS.append(cls)
         NAMED[cls.name] = cls
+SAMPLES, READERS, LARGE, COUNTS = ["a", "b", "c"], {}, {n: [n] for n in range(5000)}, collections.Counter()
+def leave_out(name):
+    global SAMPLES
+    SAMPLES = [it for it in SAMPLES if it != name]
+@functools.cache
+def lasting(): return [SETTINGS]
+class Reader:
+    suffixes, steps = ("txt",), []
+    def __init_subclass__(cls):
+        READERS.update(dict.fromkeys(cls.suffixes, cls.__name__))
+        cls.steps.append("close")
+class Text(Reader): pass
+class Known(enum.EnumMeta):
+    def __iter__(cls): return (it for it in super().__iter__() if it.name != "UNKNOWN")
+class Tabled(type):
+    def __new__(meta, name, bases, body, *, table): return super().__new__(meta, name, bases, body | {"table": table})
 """
 IMPORTS = "import abc, collections, dataclasses, enum, functools, typing, lab, tablestack\n"
 # Each case defines `work`, which is called three times, or `run`.
@@ -227,6 +243,81 @@ def work(n, tune, large):
     return lab.cutoffs(), len(MANY), len(LARGE), len(large)
 def run(executor):
     return [*executor.map(work, [1, 2], [tune] * 2, [bytes(70_000), []]), executor.submit(work, 3, tune, LARGE).result()]
+""",
+    "imported_object_as_an_argument": """
+from lab import CONFIG, NESTED, SETTINGS
+def work(settings, config, inner):
+    seen = settings["cutoff"], config.cutoff, inner["n"], len(SETTINGS), bool(CONFIG), len(NESTED)
+    settings["cutoff"] = config.cutoff = inner["n"] = 5
+    return seen
+def run(executor):
+    given = SETTINGS, CONFIG, NESTED["qc"]
+    calls = [(work, *given), (functools.partial(work, *given),)] * 2
+    return [executor.submit(*call).result() for call in calls], [*executor.map(work, *zip(given, given))]
+""",
+    "imported_name_that_the_module_binds_anew": """
+from lab import SAMPLES
+def work(): return lab.leave_out("a"), SAMPLES, lab.SAMPLES
+""",
+    "imported_object_that_the_module_comes_to_hold": """
+from lab import SETTINGS
+def work(n):
+    SETTINGS["cutoff"] = n
+    return lab.lasting()[0]["cutoff"]
+def run(executor): return [executor.submit(work, n).result() for n in (1, 2, 3)]
+""",
+    "imported_objects_of_any_size_and_shape": """
+from lab import COUNTS, HELD, INNER, LARGE, NODES, OUTER
+def work():
+    LARGE[7].append(1), INNER.append(2), COUNTS.update("aa")
+    HELD["n"] += 1
+    NODES[1].cutoff += 1
+    return lab.LARGE[7], lab.OUTER, OUTER, lab.COUNTS, lab.held(), lab.NODES
+""",
+    "imported_object_without_attributes": """
+from lab import ABSENT
+def spoil(given):
+    seen, given.mark = hasattr(given, "mark"), ABSENT is not None
+    return seen
+def tell(n):
+    ABSENT.n = n
+    return lab.look_up()[1].n
+def run(executor): return [executor.submit(*call).result() for call in [(spoil, ABSENT), (tell, 1), (spoil, ABSENT), (tell, 2)]]
+""",
+    "combined_flags_that_a_module_holds": """
+class Right(enum.Flag): READ, WRITE = 1, 2
+def work():
+    lab.TABLE[Right.READ | Right.WRITE] = 1
+    return len(lab.TABLE)
+""",
+    "attributes_that_a_base_has_too": """
+class Tool: _threshold = 30
+class Aligner(Tool): pass
+class Lenient: _threshold = 10
+class Mine(Aligner, Lenient): _threshold = 10
+class Strand(str, enum.Enum):
+    PLUS = "+"
+    __str__ = str.__str__
+def work(): return Mine._threshold, str(Strand.PLUS)
+""",
+    "hook_of_a_module_that_reads_data": """
+class Fastq(lab.Reader):
+    suffixes, steps = ("fq", "fastq"), ["open"]
+def work(): return Fastq.steps, lab.READERS
+""",
+    "metaclasses_of_enums": """
+class Lenient(lab.Known):
+    def __getitem__(cls, name): return super().__getitem__(name.upper())
+class Base(enum.Enum, metaclass=Lenient): pass
+class Kind(Base): SNP, UNKNOWN = 1, 2
+class Strand(enum.Enum, metaclass=lab.Known): PLUS, UNKNOWN = "+", "."
+def work(): return [*Strand], [*Kind], Kind["snp"], type(Base).__name__
+""",
+    "metaclass_that_feeds_a_modules": """
+class Named(lab.Tabled):
+    def __new__(meta, name, bases, body): return super().__new__(meta, name, bases, body, table=name.lower())
+class Sample(metaclass=Named): pass
+def work(): return Sample.table
 """,
     "decorators": """
 @lab.on("hg19", True)

@@ -7,8 +7,10 @@ So the packages of earlier releases load it too.
 from __future__ import annotations
 
 import abc
+import copy
 import enum
 import operator
+import re
 import types
 from collections.abc import Iterator
 from types import BuiltinFunctionType, FunctionType, MemberDescriptorType
@@ -66,8 +68,7 @@ def _reduce(kind: Any) -> Any:
     attributes = {
         name: unordered.get(name, it)
         for name, it in own.items()
-        # cloudpickle leaves out what a base has too.
-        if name in unordered or not (is_enum or name.startswith("_") or type(it) is MemberDescriptorType)
+        if name in unordered or _is_of_a_base_too(kind, name, it)
     }
     steps = [
         Step(fill, kind, ({name: attributes[name] for name in names}, {"is_early": True}))
@@ -82,13 +83,32 @@ def _reduce(kind: Any) -> Any:
     return make, (*arguments[:-1], extra), after(steps, (attributes, {})), None, None, fill
 
 
+def _is_of_a_base_too(kind: type, name: str, item: object) -> bool:
+    """cloudpickle leaves these out. Names such as `_member_type_` are `enum`'s own, which it makes again."""
+    if issubclass(kind, enum.Enum) and name[:1] == name[-1:] == "_" and name[:2] != "__":
+        return False
+    return any(name in vars(base) and vars(base)[name] is item for base in kind.__bases__)
+
+
+def _is_data(item: Any, depth: int = 8) -> bool:
+    if type(item) in (tuple, list, set, frozenset, dict) and depth:
+        return all(_is_data(it, depth - 1) for it in (item.items() if type(item) is dict else item))
+    if isinstance(item, (type, enum.Enum)):
+        return not travels(item if isinstance(item, type) else type(item))
+    return type(item) in copies.PLAIN or type(item) is re.Pattern
+
+
 def _body(kind: type, attributes: dict[str, Any]) -> dict[str, Any]:
-    """What the class must have from the start: its slots, and the constants by which a module's hook may file it."""
+    """What the class must have from the start: its slots, and the data by which a module's hook may file it.
+
+    The hook gets copies, since what it does to the class has come along.
+    """
     own, body = vars(kind), {}
     if type(kind) in (type, abc.ABCMeta) and any(
-        "__init_subclass__" in vars(it) for it in kind.__mro__[1:-1]
+        "__init_subclass__" in vars(it) and not travels(it) for it in kind.__mro__[1:-1]
     ):
-        body = {name: it for name, it in attributes.items() if type(it) in copies.PLAIN and name[:2] != "__"}
+        names = [name for name in attributes if name[:2] != "__" and name != "_abc_impl"]
+        body = {name: copy.deepcopy(attributes[name]) for name in names if _is_data(attributes[name])}
     if "__slots__" in own:
         slots = [name for name, it in own.items() if _is_slot(kind, name, it)]
         if slots or "__dict__" not in own:
@@ -138,7 +158,7 @@ def _outline_of_enum(kind: Any) -> dict[str, Any]:
         for name, it in kind._member_map_.items()
     ]
     keywords = {"boundary": kind._boundary_} if hasattr(kind, "_boundary_") else {}
-    return {"base": base, "members": members, "keywords": keywords}
+    return {"meta": type(kind), "base": base, "members": members, "keywords": keywords}
 
 
 def _members(kind: Any) -> dict[str, Any]:

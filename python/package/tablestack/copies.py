@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import abc
 import contextlib
+import enum
 import os
 import pickle
 import sys
@@ -25,6 +26,8 @@ from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID as _by_id
 # Values of these types have no parts and cannot change.
 PLAIN = frozenset({int, float, str, bytes, bool, type(None)})
 IS_HEAP_TYPE = 1 << 9
+# A metaclass is called with itself, a name, bases and a body.
+_USUAL_ARGUMENTS = 4
 # Every pickle that has such a class has this.
 MARK = b"_class_setstate"
 
@@ -78,8 +81,14 @@ def _is_of_a_script(kind: type) -> bool:
 
 
 def _of_modules(meta: type, name: str) -> Any:
-    """The metaclass's method of this name, but for what a script has put over it."""
-    return getattr(next(it for it in meta.__mro__ if name in vars(it) and not _is_of_a_script(it)), name)
+    """The metaclass's method of this name, but for what a script has put over it, unless it needs a keyword from that."""
+    method = getattr(next(it for it in meta.__mro__ if name in vars(it) and not _is_of_a_script(it)), name)
+    code = getattr(method, "__code__", None)
+    if code and _is_of_a_script(meta):
+        lacks_keyword = code.co_kwonlyargcount > len(method.__kwdefaults__ or ())
+        if lacks_keyword or code.co_argcount - len(method.__defaults__ or ()) > _USUAL_ARGUMENTS:
+            return getattr(meta, name)
+    return method
 
 
 @contextlib.contextmanager
@@ -162,16 +171,16 @@ class Load:
         self, bases: Any, name: str, qualname: str, values: Any, module: str, id: str, extra: Any
     ) -> Any:
         def make() -> Any:
-            if not members:
+            if members is None:
                 return cloudpickle._make_skeleton_enum(bases, name, qualname, values, module, None, None)
-            kind = _make_enum(name, bases, extra["base"], members, extra["keywords"])
+            kind = _make_enum(meta, name, bases, extra["base"], members, extra["keywords"])
             type.__setattr__(kind, "__module__", module)
             type.__setattr__(kind, "__qualname__", qualname)
             return kind
 
-        members = extra.get("members") if extra else None
+        members, meta = (extra or {}).get("members"), (extra or {}).get("meta", type(bases[-1]))
         held = [(name, repr(data)) for name, _, data in members] if members else [*values]
-        return self._get(id, (_identify(*bases), held), make, ())
+        return self._get(id, (_identify(meta, *bases), held), make, ())
 
     def _get(self, id: str, shape: object, make: Any, constants: Iterable[str]) -> Any:
         kind = _find(id)
@@ -217,7 +226,9 @@ def _identify(*bases: object) -> list[int]:
     return [id(it if isinstance(it, type) else getattr(it, "__origin__", it)) for it in bases]
 
 
-def _make_enum(name: str, bases: Any, base: Any, members: list[Any], keywords: dict[str, object]) -> Any:
+def _make_enum(
+    meta: type, name: str, bases: Any, base: Any, members: list[Any], keywords: dict[str, object]
+) -> Any:
     left = iter(members)
 
     def new(kind: type, *_: object) -> object:
@@ -228,7 +239,7 @@ def _make_enum(name: str, bases: Any, base: Any, members: list[Any], keywords: d
 
     stand_ins = {"__new__": new, "__init__": lambda *_: None, "__setattr__": object.__setattr__}
     body = *stand_ins.items(), *((key, value) for key, value, _ in members)
-    kind = _make_class(type(bases[-1]), name, bases, body, **keywords)
+    kind = _make_class(meta, name, bases, body, **keywords)
     for key in vars(kind).keys() & {"__new_member__", "_new_member_", "__init__", "__setattr__"}:
         type.__delattr__(kind, key)
     return kind
@@ -240,7 +251,11 @@ def _fill_members(kind: Any, members: dict[str, dict[str, object]], values: list
         for key in [key for key in own if key[:1] != "_" or key[-1:] != "_"]:
             del own[key]
         own.update(attributes)
+    # A module may hold a combination of flags, which is equal only to itself.
+    known = kind._value2member_map_.items() if issubclass(kind, enum.Flag) else ()
+    combined = {value: it for value, it in known if it._name_ not in members}
     kind._value2member_map_.clear()
+    kind._value2member_map_.update(combined)
     kind._value2member_map_.update((value, kind._member_map_[name]) for value, name in values)
 
 

@@ -109,7 +109,7 @@ def reduce_function(pickler: Any, function: FunctionType) -> Any:
         "__doc__": function.__doc__,
     }
     if used and space.get("__name__") == "__main__":
-        pickler.note_globals(used)
+        pickler.note_globals(base, used)
     if (
         not function.__name__
         == function.__qualname__

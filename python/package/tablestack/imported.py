@@ -1,4 +1,8 @@
-"""Keeps an object that a script has taken from a module, as by `from helpers import SETTINGS`, one object in a task."""
+"""Gives a script's name for a module's object, as by `from helpers import SETTINGS`, that object in a task too.
+
+A call brings a copy. The name is bound to the module's object if that had the same contents, and if only the script's globals
+refer to the copy. So no module is changed, and an argument is never the module's object.
+"""
 
 from __future__ import annotations
 
@@ -6,11 +10,14 @@ import copyreg
 import dataclasses
 import enum
 import importlib
+import operator
 import sys
 import weakref
+from collections import Counter, OrderedDict, defaultdict
+from itertools import chain, compress, repeat
 from pathlib import PurePath
 from types import FunctionType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 from cloudpickle import cloudpickle
 
@@ -18,15 +25,24 @@ from . import own_code, own_modules
 from .classes import Step
 from .copies import PLAIN
 
-_CONTAINERS = frozenset({dict, list, set})
-# Each call goes through a shared object, so a larger one stays a copy.
-_MOST_PARTS = 1000
+
+class _Outline(NamedTuple):
+    contents: list[object]
+    # The object and all within it that can change.
+    parts: list[object]
+
+
+_DICTS = frozenset({dict, Counter, OrderedDict, defaultdict})
+_CONTAINERS = _DICTS | {list, set}
+_VALUES = operator.methodcaller("values")
 # What `_spaces` has found, and when.
 _modules: tuple[object, list[dict[str, Any]]] = None, []
 # For those, the first module and name that each of their objects has, by `id`.
 _index: tuple[object, dict[int, tuple[str, str]]] = None, {}
-# For each module, the contents that its objects had when a call first brought them. `None` if one cannot be shared.
-_first: weakref.WeakKeyDictionary[ModuleType, dict[str, object]] = weakref.WeakKeyDictionary()
+# For each module, its objects as they were when a call first named them.
+_first: weakref.WeakKeyDictionary[ModuleType, dict[str, _Outline | None]] = weakref.WeakKeyDictionary()
+# The names that the call being loaded has from modules: the script's globals, the object's home, and the name.
+named: list[tuple[dict[str, Any], str, str]] = []
 _cannot_be_imported: set[str] = set()
 
 
@@ -71,22 +87,19 @@ def _home_of(item: object) -> tuple[str, str] | None:
     return home if home and getattr(sys.modules.get(home[0]), home[1], None) is item else None
 
 
-def _call(function: str, home: tuple[str, str], copy: object) -> Any:
-    """A worker of the last release lacks these functions. It calls `getattr` instead, which gives it the copy."""
-    return Step(getattr, sys.modules[f"{__package__}.unpickling"], function, getattr), (
-        None,
-        ":".join(home),
-        copy,
-    )
+def _call(function: str, first: object, home: tuple[str, str], last: object) -> Any:
+    """A worker of the last release lacks these functions. It calls `getattr` instead, which gives it `last`."""
+    found = Step(getattr, sys.modules[f"{__package__}.unpickling"], function, getattr)
+    return found, (first, ":".join(home), last)
 
 
 def reduce_sentinel(item: object) -> Any:
     copy = Step(copyreg._reconstructor, type(item), object, None)  # type: ignore[attr-defined]
-    return _call("_sentinel", home, copy) if (home := _home_of(item)) else NotImplemented
+    return _call("_sentinel", None, home, copy) if (home := _home_of(item)) else NotImplemented
 
 
-def sharing(home: tuple[str, str], item: object) -> Step:
-    function, arguments = _call("_share", home, item)
+def naming(space: object, home: tuple[str, str], name: str) -> Step:
+    function, arguments = _call("_note_import", space, home, name)
     return Step(function, *arguments)
 
 
@@ -101,10 +114,10 @@ def reduce_missing(_: object) -> Any:
     return getattr, (dataclasses, "MISSING")
 
 
-def homes_of(items: dict[str, object]) -> list[tuple[tuple[str, str], object]]:
-    """Those of a function's globals that a module has too."""
-    changeable = [it for it in items.values() if type(it) in _CONTAINERS or _is_ordinary(type(it))]
-    return [(home, it) for it in changeable if (home := _home_of(it)) and _contents(it)]
+def homes_of(items: dict[str, object]) -> list[tuple[tuple[str, str], str]]:
+    """The names of those of a function's globals that a module has too."""
+    changeable = [name for name, it in items.items() if type(it) in _CONTAINERS or _is_ordinary(type(it))]
+    return [(home, name) for name in changeable if (home := _home_of(items[name]))]
 
 
 def _module(name: str) -> ModuleType | None:
@@ -116,86 +129,104 @@ def _module(name: str) -> ModuleType | None:
         return None
 
 
+def _as_at_first(module: ModuleType, name: str) -> _Outline | None:
+    if name not in (first := _first.setdefault(module, {})):
+        first[name] = _outline(getattr(module, name, None))
+    return first[name]
+
+
 def sentinel(_: None, home: str, copy: object) -> object:
-    module, name = home.split(":", 1)
-    found = getattr(_module(module), name, None)
-    return found if type(found) is type(copy) else copy
+    """One to which a task has given attributes is an object like any other."""
+    module_name, name = home.split(":", 1)
+    module = _module(module_name)
+    if module is None or type(found := getattr(module, name, None)) is not type(copy):
+        return copy
+    _as_at_first(module, name)
+    return copy if getattr(found, "__dict__", None) else found
 
 
-def _contents(whole: Any) -> list[object] | None:
-    """A list to compare. `None` unless it is small, and holds only plain data."""
-    found: list[object] = []
-    left = [whole if type(whole) in _CONTAINERS else vars(whole)]
-    while left:
-        if (kind := type(item := left.pop())) in PLAIN:
-            found.append((kind, repr(item) if kind is float else item))
-        elif kind in (dict, list, set, tuple, frozenset):
-            if len(found) + len(left) + len(item) > _MOST_PARTS:
-                return None
-            found.append((kind, len(item)))
-            if kind is dict:
-                left += *item, *item.values()
+def note(space: dict[str, Any], home: str, name: str) -> None:
+    named.append((space, home, name))
+
+
+def _outline(whole: object) -> _Outline | None:
+    """`None` unless it is a tree of plain data and ordinary instances. It takes a level at a time, which is faster."""
+    found, level = _Outline([], []), [whole]
+    seen: set[int] = set()
+    while level:
+        found.contents.append(kinds := [*map(type, level)])
+        below: list[object] = []
+        for kind in dict.fromkeys(kinds):
+            items: list[Any] = [*compress(level, map(operator.is_, kinds, repeat(kind)))]
+            if kind in PLAIN or issubclass(kind, (type, FunctionType, enum.Enum, PurePath, frozenset)):
+                found.contents.append([*map(float.hex, items)] if kind is float else items)
+                continue
+            if kind is set:
+                found.contents.append([*map(frozenset, items)])
+            elif kind in _CONTAINERS or kind is tuple:
+                found.contents.append([*map(len, items)])
+                below += chain(*items, *map(_VALUES, items)) if kind in _DICTS else chain(*items)
+            elif _is_ordinary(kind):
+                below += map(vars, items)
             else:
-                left += item if kind in (list, tuple) else sorted(item, key=hash)
-        elif issubclass(kind, (type, FunctionType, enum.Enum, PurePath)):
-            found.append(item)
-        else:
+                return None
+            if kind is not tuple or not _is_hashable(tuple(items)):
+                found.parts.extend(items)
+                seen.update(map(id, items))
+        if len(seen) < len(found.parts):
             return None
+        level = below
     return found
 
 
-def _inner(item: Any) -> list[tuple[Any, Any]]:
-    """The containers in a container, each with its key."""
-    pairs = item.items() if type(item) is dict else enumerate(item)
-    return [(key, it) for key, it in pairs if type(it) in _CONTAINERS]
+def _is_hashable(item: object) -> bool:
+    try:
+        hash(item)
+    except TypeError:
+        return False
+    return True
 
 
-def _all_inner(item: Any) -> list[object]:
-    found = [item]
-    for each in found:
-        found += [it for _, it in _inner(each)]
-    return found[1:]
+def _references_to(parts: list[Any]) -> int:
+    """Beside that of the list."""
+    *counts, of_none = map(sys.getrefcount, chain(parts, [object()]))
+    return sum(counts) - of_none * len(parts)
 
 
-def _has_shared_parts(item: object) -> bool:
-    *counts, of_none = map(sys.getrefcount, [*_all_inner(item), []])
-    return any(count > of_none + 1 for count in counts)
+def _tables_of(space: dict[str, Any]) -> list[Any]:
+    """The script's lists and dicts to which only its names refer, so that they are no arguments."""
+    names = Counter(id(it) for it in space.values() if type(it) in (dict, list))
+    alone = [[it] for it in {id(it): it for it in space.values() if id(it) in names}.values()]
+    return [it[0] for it in alone if _references_to(it) == names[id(it[0])]]
 
 
-def _take_over(copy: Any, own: Any) -> None:
-    """The call may refer to the containers within its copy, so those stay."""
-    kept = dict(_inner(copy))
-    copy.clear()
-    (copy.extend if type(copy) is list else copy.update)(own)
-    for key, inner in kept.items():
-        is_there = key in copy if type(copy) is dict else key < len(copy)
-        if is_there and type(copy[key]) is type(inner) and copy[key] is not inner:
-            _take_over(inner, copy[key])
-            copy[key] = inner
+def _places(holders: list[Any], ids: set[int]) -> list[tuple[Any, object]]:
+    found: list[tuple[Any, object]] = []
+    for holder in holders:
+        keys, items = (holder, holder.values()) if type(holder) is dict else (range(len(holder)), holder)
+        if id(holder) not in ids:
+            found += zip(repeat(holder), compress(keys, map(ids.__contains__, map(id, items))))
+    return found
 
 
-def _holders(item: object) -> list[tuple[dict[str, Any], str]]:
-    return [(space, name) for space in _spaces() for name, it in space.copy().items() if it is item]
+def _bind(space: dict[str, Any], home: str, name: str, tables: list[Any]) -> bool:
+    """Returns false if more than `space` and `tables` refer to the copy or its parts."""
+    module_name, own_name = home.split(":", 1)
+    is_bound = space[name] is getattr(sys.modules.get(module_name), own_name, None)
+    if is_bound or (copy := _outline(space[name])) is None:
+        return True
+    places = _places([space, *tables], {*map(id, copy.parts)})
+    if _references_to(copy.parts) != len(places) + len(copy.parts) - 1:
+        return False
+    own = (module := _module(module_name)) and _as_at_first(module, own_name)
+    if own and own.contents == copy.contents:
+        owns = dict(zip(map(id, copy.parts), own.parts))
+        for holder, key in places:
+            holder[key] = owns[id(holder[key])]
+    return True
 
 
-def share(_: None, home: str, copy: Any) -> None:
-    """The call's copy takes the place and the contents of the module's object, since all the call refers to the copy.
-
-    They stay two if the program has changed its own, or if more than modules' globals refer to the module's.
-    """
-    module_name, name = home.split(":", 1)
-    module = _module(module_name)
-    own, alone = getattr(module, name, None), object()
-    if module is None or own is copy or type(own) is not type(copy):
-        return
-    holders, first = _holders(own), _first.setdefault(module, {})
-    is_held = sys.getrefcount(own) - sys.getrefcount(alone) != len(holders)
-    target, source = (copy, own) if type(copy) in _CONTAINERS else (vars(copy), vars(own))
-    if name not in first:
-        # Later the functions of earlier tasks may hold it too.
-        contents = None if is_held else _contents(own)
-        first[name] = None if contents is None or _has_shared_parts(source) else contents
-    if first[name] is not None and first[name] == _contents(copy):
-        _take_over(target, source)
-        for space, key in holders:
-            space[key] = copy
+def bind() -> None:
+    """Comes once a call is whole, and its unpicklers have gone. A table may be imported too, so tables come last."""
+    for space, home, name in [it for it in named if not _bind(*it, [])]:
+        _bind(space, home, name, _tables_of(space))

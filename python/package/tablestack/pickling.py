@@ -140,8 +140,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._reduce_sentinel(item)
         return NotImplemented
 
-    def note_globals(self, items: dict[str, object]) -> None:
-        """Those of a script's function, before they are pickled."""
+    def note_globals(self, space: object, items: dict[str, object]) -> None:
+        """Those of a script's function, before they are pickled. `space` loads as all its globals."""
 
     def _reduce_sentinel(self, item: object) -> Any:
         return NotImplemented
@@ -191,13 +191,13 @@ class CallPickler(_Pickler):
         self._imported: set[int] = set()
         self._steps: list[classes.Step] = []
 
-    def note_globals(self, items: dict[str, object]) -> None:
-        for home, item in imported.homes_of(items):
-            if imported.is_sentinel(item):
+    def note_globals(self, space: object, items: dict[str, object]) -> None:
+        for home, name in imported.homes_of(items):
+            if imported.is_sentinel(item := items[name]):
                 self._sentinels |= {id(item)}
-            elif id(item) not in self._imported:
+            if id(item) not in self._imported:
                 self._imported.add(id(item))
-                self._steps.append(imported.sharing(home, item))
+                self._steps.append(imported.naming(space, home, name))
 
     def _reduce_sentinel(self, item: object) -> Any:
         return imported.reduce_sentinel(item)

@@ -11,12 +11,12 @@ from collections.abc import Iterable, Iterator, Sequence
 from types import CodeType, FunctionType
 from typing import TYPE_CHECKING, Any
 
-from . import _native, buffers, copies, randomness
+from . import _native, buffers, copies, imported, randomness
 from .errors import Error
 
 # Stored pickles look these up in this module.
+from .imported import note as _note_import  # noqa: F401
 from .imported import sentinel as _sentinel  # noqa: F401
-from .imported import share as _share  # noqa: F401
 
 if TYPE_CHECKING:
     from .calls import Call
@@ -51,10 +51,16 @@ def load_call(
     id: str,
 ) -> Loaded:
     """It empties `values`, which are those of `call.used`."""
-    if not values and copies.MARK not in function and copies.MARK not in arguments:
-        return _load_call(call, function, arguments, arrays, values, id, None)
-    with copies.Load(is_value=False) as load:
-        return _load_call(call, function, arguments, arrays, values, id, load)
+    try:
+        if not values and copies.MARK not in function and copies.MARK not in arguments:
+            loaded = _load_call(call, function, arguments, arrays, values, id, None)
+        else:
+            with copies.Load(is_value=False) as load:
+                loaded = _load_call(call, function, arguments, arrays, values, id, load)
+        imported.bind()
+        return loaded
+    finally:
+        imported.named.clear()
 
 
 def _load_call(

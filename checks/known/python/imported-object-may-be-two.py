@@ -1,4 +1,5 @@
-# A task changes a large dict that its script has imported, and the module's function reads it (P18). In the control, it is small.
+# The program changes a dict that it has imported. A task changes it too, and the module's function reads it (P18).
+# In the control, the program leaves it alone.
 import sys
 
 import lab
@@ -13,12 +14,13 @@ def trial():
 def test(it):
     global TABLE, tables
     it.up()
-    size = 10 if lab.CONTROL else 10_000
-    (it.folder / "tables.py").write_text(f"TABLE = dict.fromkeys(range({size}))\nfirst = lambda: TABLE[0]")
+    (it.folder / "tables.py").write_text("TABLE = dict.fromkeys(range(10))\nfirst = lambda: TABLE[0]")
     sys.path.append(str(it.folder))
     import tables
     from tables import TABLE
 
+    if not lab.CONTROL:
+        TABLE[1] = "the program's"
     with tablestack.Client().executor() as executor:
         seen = executor.submit(trial).result()
     return seen == "changed", f"the module saw {seen!r}"
