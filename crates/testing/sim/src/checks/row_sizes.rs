@@ -15,9 +15,9 @@ const ROW_BYTES: usize = 48 << 10;
 const LIMITED: &[(&str, &[&str])] = &[
     ("namespace", &["missed", "lent_ahead"]),
     ("parked_transactions", &["purpose", "keys", "trails"]),
+    ("scheduler", &["requests"]),
     ("sessions", &["leases"]),
     ("spread_directories", &["staying"]),
-    ("task_sections", &["reads", "receivers"]),
     ("tasks", &["reads", "receivers", "trails"]),
 ];
 

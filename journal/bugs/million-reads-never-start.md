@@ -10,7 +10,10 @@
 
 **Measured** once each, with a debug build. At high priority on 16 cores the job took 38 s, and was verified. Starved of CPU, at a load of 100, it had not ended after 100 s.
 So a pass that outlasts its trails can still begin again. Each round also still moves the list of all trails, and skips over the inputs that it has seen.
-No test in the tree runs so large a job.
 
-**Not fixed** for stores that are short of CPU time. A release build did the job in 47 s on eight free cores. At a load of 200 to 370 on 32 cores the reader had not ended after 100 s, and in a second run it still waited for names after 250 s.
-The control, which shares the reads among ten tasks, took 26 s at that load. Trails and lingering loans last for a fixed number of ticks, so the likely cause is that a slow pass loses its first names before it has its last. A whole fix would keep them for as long as their task is parked.
+**The other half.** On stores that were short of CPU time, the first trails expired after 48 s, and the pass began again. From format 15 on, a very large start or commit keeps its own walks for as long as answers arrive. A commit that has lost its trails looks ahead in linear time too.
+The first version kept them by the transaction's timestamp, and lost them, since one start can park under several.
+
+With all stores on one core, at a load of 114, the job took 35 s and was verified. Before, it had not ended after 200 s. The last, whole plan is still one step of about a second, and the task's row has all its trails.
+
+**Test.** `a_task_with_very_many_reads_keeps_its_first_names_while_it_slowly_finds_the_others` shows that format 14 does not start such a task, and that format 15 does.

@@ -6,4 +6,6 @@
 
 **Cause,** as read at that commit. `crates/cli/src/survey/roll_call.rs:38`: `buffered` keeps the order, so each dark holder stalls its window of 64 for 3 s. Use `buffer_unordered`.
 
-**Not fixed.** No attempt has been made yet. [The script](../../../checks/known/crowd/status-takes-long-beside-a-dark-rack.py) shows it.
+**Fix.** Answers are taken as they come, from 256 holders at a time. Beside a dark rack, `status --timeout 5` took 4.5 s.
+
+**Test.** `silent_holders_among_many_are_waited_for_side_by_side`.

@@ -6,4 +6,6 @@
 
 **Cause,** as read at that commit. From reading, and a flat profile of unpacking and packing. `EFFORT_AN_ENTRY` (`crates/db/engine/src/txn/mod.rs:27`) takes 32,768 rows for 10 ms. `doom` and `continue_retry` (`scheduler/src/tasks/graph.rs:65`, `parts.rs:36`) must also unpack and pack those rows' pages, on all replicas of a thread at once. Batches from other partitions have no budget at all, and share a queue with the leases' renewals. Charge unpacked bytes to the entry's budget, and let renewals pass.
 
-**Not fixed.** With [followers told in steps](../../rows-and-dispatch-at-size.md) and more room for unpacking, the longest write took 4.8 s and not 10, at a load of 100. The retry still reran 24 programs. Unpacked bytes cannot be charged to the entry's budget, since they differ between replicas. Batches from other partitions still have no budget. [The script](../../../checks/known/limits/failure-or-retry-of-millions-reruns-other-jobs.py) shows it.
+**Fix.** [Entries are bounded by their toil](../toil.md). Ticks no longer work on a backlog, a wide graph is skipped depth first, a sweep packs behind that work, and a search for failed tasks leaves no page unpacked. In two runs on busy cores nothing ran again, and the longest write took 2 and 3 s.
+
+**Tests.** `a_heartbeat_passes_the_skipping_of_many_tasks_however_many_ticks_are_in_flight` among the replicas' scenarios, and `a_wide_graph_is_skipped_without_a_queue_of_messages` and `a_search_for_failed_tasks_leaves_no_page_unpacked` among the kernel's.
