@@ -17,7 +17,7 @@ use tablestack_protocol::frames::Wait;
 use tablestack_protocol::limits::{HEARTBEAT, SELF_FENCE};
 use tablestack_protocol::planted::Bug;
 use tablestack_protocol::resources::{Amounts, Needs};
-use tablestack_protocol::{LeaseId, PartitionId, SessionId, codec};
+use tablestack_protocol::{Format, LeaseId, PartitionId, SessionId, codec};
 use tokio::time::Instant;
 
 /// How long a session holds its tasks still for a partition that answers nothing. Their slots idle meanwhile.
@@ -35,6 +35,8 @@ pub struct Session<T> {
     proof: Bytes,
     pub partition: PartitionId,
     opening: Option<Opening>,
+    /// Whether the opening's format had no room for the machine's name, without which no input is known to be near.
+    lacks_machine: bool,
     lent: u64,
     released: u64,
     lent_amounts: Amounts,
@@ -134,6 +136,7 @@ impl<T: Task> Session<T> {
             proof: codec::encode(&key),
             partition,
             opening: Some(opening),
+            lacks_machine: !Format::agreed().has::<14>(),
             lent: 0,
             released: 0,
             lent_amounts: Amounts::NONE,
@@ -324,6 +327,7 @@ impl<T: Task> Session<T> {
             drained,
             move_to,
             mut cancelled,
+            format,
             ..
         } = assignments;
         self.released = self.released.max(released);
@@ -331,6 +335,9 @@ impl<T: Task> Session<T> {
         self.drained |= drained;
         self.sent_on |= move_to.is_some();
         self.issued = self.issued.max(upto);
+        if format.has::<14>() && mem::take(&mut self.lacks_machine) && self.is_current() {
+            self.leave();
+        }
         cancelled.sort_unstable();
         if self.is_on_hold() {
             // Nothing may start, so the assignments are asked for again.

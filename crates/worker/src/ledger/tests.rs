@@ -14,7 +14,7 @@ use tablestack_protocol::frames::Wait;
 use tablestack_protocol::limits::GATHER;
 use tablestack_protocol::limits::{HEARTBEAT, RESERVE_PATIENCE, SELF_FENCE};
 use tablestack_protocol::tasks::Work;
-use tablestack_protocol::{JobId, LeaseId};
+use tablestack_protocol::{Format, JobId, LeaseId};
 
 const SLOTS: u64 = 16;
 const FIRST: PartitionId = PartitionId(1);
@@ -614,6 +614,21 @@ fn a_task_that_vacates_its_slot_lets_the_next_start_and_the_slot_is_not_lent_twi
     scenario.pass(3 * GATHER);
     let exchange = scenario.exchange();
     assert_eq!((exchange.reserve, exchange.reports.len()), (0, 1));
+}
+
+#[test]
+fn a_stay_that_could_not_name_its_machine_is_followed_by_one_that_does() {
+    Format(13).as_process(|| {
+        let (mut scenario, first) = Scenario::running(0..2);
+        assert!(scenario.send().is_none());
+        Format(14).agree();
+        scenario.on_assignments(Assignments { format: Format(14), ..assignments(first, 2..2) });
+        let [leaving, opening] = [(); 2].map(|()| scenario.exchange());
+        assert!(leaving.leaving && leaving.goes_on && opening.opening.is_some());
+        scenario.on_assignments(Assignments { format: Format(14), ..assignments(opening.session, 0..0) });
+        assert!(scenario.send().is_none());
+        assert_eq!(scenario.tasks_alive(), 2);
+    });
 }
 
 /// Two tasks are at work, and six wait for their turns.

@@ -5,6 +5,7 @@
 //! full of wide tasks, in proportion to the slots that those will leave over. If a partition has no task for a gap, the
 //! [balancer](super::balancer) sends the worker to a partition that has.
 
+use super::locality::Choice;
 use super::pool::{Dispatch, Offer, TASKS_AN_ENTRY};
 use super::start::Start;
 use super::turns::{Queue, Turns};
@@ -46,7 +47,8 @@ impl Scheduler {
             }
             let session = dispatch.pool[largest].session;
             let is_leased = (!is_reserved || self.task(job, head.number).is_some_and(Task::may_be_reserved))
-                && self.start(cx, job, head, session, is_reserved, &dispatch.congested, |_, _, _| None)
+                && self
+                    .start(cx, job, head, session, is_reserved, &dispatch.congested, |_, _, _| Choice::Same)
                     == Some(Start::Leased);
             if is_leased {
                 dispatch.take_slots(largest, 1);

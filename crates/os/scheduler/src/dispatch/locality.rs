@@ -3,9 +3,8 @@
 //! An input is *near* a worker if a holder on its machine has a whole copy, or if one of its tasks reads that input already
 //! and so has it cached. The second kind keeps a file that all tasks read from drawing them all to its holders.
 //!
-//! No task waits for a nearer worker while another has a free slot, and turns are not affected: only the worker is chosen
-//! here. While no slot is free, a task may wait a little longer in the reserve of a nearer one. This is delay scheduling
-//! (Zaharia et al., 2010).
+//! No worker's slot stays free for the sake of this. But a task may wait a little longer in the reserve of a nearer one, or
+//! [be passed](super::passing) by others. This is delay scheduling (Zaharia et al., 2010).
 //!
 //! A worker that is sent on leaves behind the tasks that will read what it has written. So a partition with bulky tasks
 //! is slow to give its last worker to one that has none: another may well have two. If all gave at once, they would
@@ -43,8 +42,12 @@ pub(super) fn large(inputs: &Inputs) -> impl Iterator<Item = &Striped> {
     })
 }
 
+pub(super) fn weighed(inputs: &Inputs) -> impl Iterator<Item = &Striped> {
+    large(inputs).take(INPUTS_WEIGHED)
+}
+
 /// The machines that had the input's first block when it was written. The other blocks mostly lie there too.
-fn whole_copies<'a>(system: &'a System, input: &'a Striped) -> impl Iterator<Item = u64> + 'a {
+pub(super) fn whole_copies<'a>(system: &'a System, input: &'a Striped) -> impl Iterator<Item = u64> + 'a {
     let holders = input.hint.iter().flat_map(|hint| &hint.holders);
     holders.filter_map(|holder| system.holders.holders.get(holder)).map(|row| machine_key(&row.machine))
 }
@@ -55,6 +58,14 @@ pub(super) struct Sources<'a> {
     pub inputs: &'a Inputs,
     /// See [`Part::maker_of_values`].
     pub maker: Option<WorkerId>,
+}
+
+/// Where a task with large inputs goes.
+pub(super) enum Choice {
+    Same,
+    Nearer(SessionId),
+    /// It keeps its place in its queue.
+    Later,
 }
 
 impl Part {
@@ -75,7 +86,7 @@ impl Part {
 
 impl Session {
     fn is_near(&self, system: &System, input: &Striped) -> bool {
-        let mut read = self.leases.iter().flat_map(|lease| large(&lease.inputs).take(INPUTS_WEIGHED));
+        let mut read = self.leases.iter().flat_map(|lease| weighed(&lease.inputs));
         self.machine != 0 && whole_copies(system, input).any(|machine| machine == self.machine)
             || read.any(|other| other.upload == input.upload)
     }
@@ -86,7 +97,7 @@ impl Session {
     }
 
     /// The room in its reserve for a task whose inputs are near.
-    fn room_for_near_tasks(&self, priority: i8) -> u32 {
+    pub(super) fn room_for_near_tasks(&self, priority: i8) -> u32 {
         if self.reserve == 0 {
             0
         } else {
@@ -168,10 +179,9 @@ impl Scheduler {
             return sessions.find(|(id, it)| id.worker == worker && suits(*id, it)).map(|&(id, _)| id);
         }
         let chosen = self.sessions.get(&chosen)?;
-        let weighed = || large(inputs).take(INPUTS_WEIGHED);
         let mut copies = SmallVec::<[(u64, u64); 16]>::new();
         let mut near_chosen = 0;
-        for input in weighed() {
+        for input in weighed(inputs) {
             match chosen.is_near(system, input) {
                 true => near_chosen = input.size.saturating_add(near_chosen),
                 false => copies.extend(whole_copies(system, input).map(|machine| (machine, input.size))),
@@ -184,6 +194,6 @@ impl Scheduler {
         let holding = self.available_sessions(system.ticks()).filter(|(_, it)| held_on(it.machine) > 0);
         let suitable = holding.filter(|(id, it)| !self.health.is_set_aside(id.worker) && suits(*id, it));
         let (id, best) = suitable.max_by_key(|(_, it)| (held_on(it.machine), Reverse(it.leases.len())))?;
-        (best.near_bytes(system, weighed()) > near_chosen).then_some(*id)
+        (best.near_bytes(system, weighed(inputs)) > near_chosen).then_some(*id)
     }
 }

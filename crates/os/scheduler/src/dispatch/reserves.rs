@@ -7,8 +7,9 @@
 //! without its consent. Reserves are filled only while no slot is free here, and other partitions have been asked for
 //! idle workers in vain.
 
-use super::locality::Sources;
+use super::locality::{Choice, Sources};
 use super::needs::RIVAL_LEAD_TICKS;
+use super::passing::Passing;
 use super::pool::{Dispatch, Offer, TASKS_AN_ENTRY};
 use super::start::Start;
 use super::turns::{Queue, Turns};
@@ -82,9 +83,10 @@ impl Scheduler {
             return;
         }
         let mut pooled_for = None;
-        let mut staging_limit = 0;
+        let (mut staging_limit, mut passing) = (0, Passing::default());
         for _ in 0..TASKS_AN_ENTRY {
-            let Some(queue @ Queue { job, head, .. }) = turns.first() else { break };
+            let next = passing.next_turn(self, turns, &dispatch.pool);
+            let Some(queue @ Queue { job, head, .. }) = next else { break };
             if pooled_for.replace(queue.priority()) != Some(queue.priority()) {
                 self.pool_reserves(cx.txn, dispatch, queue);
                 staging_limit = dispatch.staging_limit();
@@ -115,18 +117,28 @@ impl Scheduler {
             }
             let session = dispatch.pool[roomiest].session;
             let mut taker = Some(roomiest);
-            let nearer = |scheduler: &Scheduler, system: &System, sources: Sources<'_>| {
-                let nearer = scheduler.nearer_reserve(system, dispatch, sources, session, (queue, &needs))?;
+            let choose = |scheduler: &Scheduler, system: &System, sources: Sources<'_>| {
+                let has_room = |it: &Session| it.room_for_near_tasks(queue.priority()) > 0;
+                if passing.passes(scheduler, system, (queue, session), sources, has_room) {
+                    return Choice::Later;
+                }
+                let nearer = scheduler.nearer_reserve(system, dispatch, sources, session, (queue, &needs));
+                let Some(nearer) = nearer else { return Choice::Same };
                 taker = dispatch.pool.iter().position(|offer| offer.session == nearer);
-                Some(nearer)
+                Choice::Nearer(nearer)
             };
-            let is_reserved =
-                self.start(cx, job, head, session, true, &dispatch.congested, nearer) == Some(Start::Leased);
+            let start = self.start(cx, job, head, session, true, &dispatch.congested, choose);
+            if start == Some(Start::Passed) {
+                turns.pass(self);
+                continue;
+            }
+            let is_reserved = start == Some(Start::Leased);
             if let Some(taker) = taker.filter(|_| is_reserved) {
                 dispatch.take_slots(taker, head.slots);
             }
             turns.advance(self, is_reserved);
         }
+        turns.go_back(self);
         self.keep_promises(cx.txn, dispatch);
         dispatch.pool.clear();
         if turns.first().is_some_and(|queue| queue.width() > 1) {

@@ -7,7 +7,8 @@
 //! go on into [reserves](super::reserves).
 
 use super::claims::workers_to_keep;
-use super::locality::Sources;
+use super::locality::{Choice, Sources};
+use super::passing::Passing;
 use super::pool::{Dispatch, Offer, Shortage, TASKS_AN_ENTRY};
 use super::start::Start;
 use super::turns::{Queue, Turns};
@@ -64,10 +65,12 @@ impl Scheduler {
 
     fn dispatch_queues(&mut self, cx: &mut Context, dispatch: &mut Dispatch, mut turns: Turns) {
         let staging_limit = dispatch.staging_limit();
+        let mut passing = Passing::default();
         // A queue that fits no worker uses no turn, or enough of them would use all.
         let mut turns_left = TASKS_AN_ENTRY;
         while turns_left > 0 && !dispatch.pool.is_empty() && u64::from(self.staging) < staging_limit {
-            let Some(queue @ Queue { job, head, .. }) = turns.first() else { break };
+            let next = passing.next_turn(self, &mut turns, &dispatch.pool);
+            let Some(queue @ Queue { job, head, .. }) = next else { break };
             self.yield_to_urgent(cx.txn, dispatch, queue);
             let needs = self.needs_at(job, head);
             let has_room = |offer: &Offer| self.has_room(&dispatch.shortage, offer.session, &needs);
@@ -81,8 +84,11 @@ impl Scheduler {
                 let scattered = self.scatter(cx.txn, job, head.number, fullest);
                 let chosen = scattered.filter(|&it| fits(&dispatch.pool[it]));
                 let chosen = chosen.or_else(|| self.spread(job, &dispatch.pool, fits)).unwrap_or(fullest);
-                let has_slots = self.start_on(cx, dispatch, chosen, job, head, scattered.is_none());
-                turns.advance(self, has_slots);
+                let passing = scattered.is_none().then_some((queue, &mut passing));
+                match self.start_on(cx, dispatch, chosen, job, head, passing) {
+                    Some(has_slots) => turns.advance(self, has_slots),
+                    None => turns.pass(self),
+                }
                 turns_left -= 1;
             } else if dispatch.pool.iter().any(|offer| offer.capacity >= head.slots && has_room(offer)) {
                 self.keep_workers(cx.txn, dispatch, queue, &needs);
@@ -93,6 +99,7 @@ impl Scheduler {
                 turns.leave_out_footprint(self);
             }
         }
+        turns.go_back(self);
         self.keep_promises(cx.txn, dispatch);
         if dispatch.pool.is_empty() {
             dispatch.shortage.staging = false;
@@ -127,13 +134,13 @@ impl Scheduler {
             };
             self.referrals.remove_task(*id, job, number);
             let place = QueueKey::new(need.priority, need.slots, Class::of(&need.needs), number);
-            self.start_on(cx, dispatch, fullest, job, place, false);
+            self.start_on(cx, dispatch, fullest, job, place, None);
             self.referrals.note_start(*id, cx.txn.ticks());
         }
     }
 
-    /// Starts a task with the slots of the `chosen` offer, or if it `may_move`, of one that is [nearer](super::locality).
-    /// Returns whether it has taken them, or they are held for it.
+    /// Starts a task with the slots of the `chosen` offer, or with `passing`, of one that is [nearer](super::locality).
+    /// Returns whether it has taken them, or they are held for it. `None` means that it has been passed.
     fn start_on(
         &mut self,
         cx: &mut Context,
@@ -141,20 +148,27 @@ impl Scheduler {
         mut chosen: usize,
         job: JobId,
         place: QueueKey,
-        may_move: bool,
-    ) -> bool {
+        passing: Option<(Queue, &mut Passing)>,
+    ) -> Option<bool> {
         let first @ Offer { session, is_trial, .. } = dispatch.pool[chosen];
-        let nearer = |scheduler: &Scheduler, system: &System, sources: Sources<'_>| {
-            if !may_move || is_trial {
-                return None;
+        let choose = |scheduler: &Scheduler, system: &System, sources: Sources<'_>| {
+            let Some((queue, passing)) = passing.filter(|_| !is_trial) else { return Choice::Same };
+            if passing.passes(scheduler, system, (queue, session), sources, |it| it.on_offer() > 0) {
+                return Choice::Later;
             }
-            let needs = scheduler.task(job, place.number)?.needs();
-            chosen = scheduler.nearer_offer(system, dispatch, sources, first, (place.slots, needs))?;
-            Some(dispatch.pool[chosen].session)
+            let nearer = scheduler.task(job, place.number).and_then(|task| {
+                scheduler.nearer_offer(system, dispatch, sources, first, (place.slots, task.needs()))
+            });
+            chosen = nearer.unwrap_or(chosen);
+            Choice::Nearer(dispatch.pool[chosen].session)
         };
-        let start = self.start(cx, job, place, session, false, &dispatch.congested, nearer);
-        if start == Some(Start::Fetching) {
-            return !is_trial && self.hold_slots(cx.txn, dispatch, chosen, job, place);
+        let start = self.start(cx, job, place, session, false, &dispatch.congested, choose);
+        match start {
+            Some(Start::Fetching) => {
+                return Some(!is_trial && self.hold_slots(cx.txn, dispatch, chosen, job, place));
+            }
+            Some(Start::Passed) => return None,
+            Some(Start::Leased) | None => {}
         }
         let has_started = start.is_some();
         if has_started && is_trial {
@@ -164,7 +178,7 @@ impl Scheduler {
         } else if has_started {
             dispatch.take_slots(chosen, place.slots);
         }
-        has_started
+        Some(has_started)
     }
 
     /// Ends the searches that are in vain, and notes some of the others for the balancer.

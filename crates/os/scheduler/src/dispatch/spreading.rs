@@ -13,7 +13,7 @@ use tablestack_engine::Txn;
 use tablestack_protocol::{JobId, PartitionId, SessionId};
 
 /// To send so many bytes costs a worker more than an exchange of its own does.
-const BULKY_BYTES: u64 = 64 << 10;
+pub(super) const BULKY_BYTES: u64 = 64 << 10;
 /// How many partitions are told at each tick.
 const TOLD_AT_ONCE: usize = 2;
 

@@ -1,6 +1,6 @@
 //! Starting one task: finding the files that it reads, and granting its lease.
 
-use super::locality::{Sources, large};
+use super::locality::{Choice, Sources, large};
 use super::pool::Dispatch;
 use crate::context::Context;
 use crate::messages::notify;
@@ -38,11 +38,13 @@ pub(super) enum Start {
     Leased,
     /// The task waits for the names of its inputs.
     Fetching,
+    /// The task has been [passed](super::passing), and is still in its place.
+    Passed,
 }
 
 impl Scheduler {
-    /// Takes a task from its queue. `None` means that it has been put aside. If it has large inputs, a session that is
-    /// `nearer` to those gets it instead.
+    /// Takes a task from its queue. `None` means that it has been put aside. If it has large inputs, `choose` may give
+    /// it to another session.
     #[allow(clippy::too_many_arguments)]
     pub(super) fn start(
         &mut self,
@@ -52,7 +54,7 @@ impl Scheduler {
         mut id: SessionId,
         is_reserved: bool,
         congested: &[PartitionId],
-        nearer: impl FnOnce(&Scheduler, &System, Sources<'_>) -> Option<SessionId>,
+        choose: impl FnOnce(&Scheduler, &System, Sources<'_>) -> Choice,
     ) -> Option<Start> {
         self.pack_if_swollen(cx);
         let number = place.number;
@@ -84,7 +86,14 @@ impl Scheduler {
         }
         let maker = part.maker_of_values(cx.txn, number);
         if (maker.is_some() || large(&inputs).next().is_some()) && cx.txn.format().has::<14>() {
-            id = nearer(self, cx.txn, Sources { inputs: &inputs, maker }).unwrap_or(id);
+            match choose(self, cx.txn, Sources { inputs: &inputs, maker }) {
+                Choice::Same => {}
+                Choice::Nearer(nearer) => id = nearer,
+                Choice::Later => {
+                    self.edit_part(job)?.take_place(place);
+                    return Some(Start::Passed);
+                }
+            }
             let near_bytes = self.sessions.get(&id).map_or(0, |it| it.near_bytes(cx.txn, large(&inputs)));
             part = self.edit_part(job)?;
             let progress = &mut part.progress;

@@ -17,6 +17,7 @@ use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::iter::successors;
+use std::mem;
 use tablestack_jobs::Party;
 use tablestack_protocol::jobs::Owner;
 use tablestack_protocol::{JobId, TaskNumber};
@@ -119,6 +120,8 @@ pub(crate) struct Turns {
     unfit: BTreeMap<Footprint, Queue>,
     /// It is at the top of that owner's line.
     first: Option<(Owner, Rank, Head)>,
+    /// The first task of each queue that has been [passed](super::passing).
+    passed: Vec<(Owner, Rank, Head)>,
 }
 
 impl Turns {
@@ -176,6 +179,30 @@ impl Turns {
             && let Some(next) = scheduler.smallest(first).filter(|it| (it.job, it.head) != (job, place))
         {
             self.add_smallest(scheduler, next);
+        }
+        self.settle(scheduler);
+    }
+
+    /// Moves the first queue past its head, which stays there.
+    pub fn pass(&mut self, scheduler: &mut Scheduler) {
+        let is_new =
+            |(_, rank, _): &(Owner, Rank, Head)| self.passed.iter().all(|it| it.1.source != rank.source);
+        self.passed.extend(self.first.filter(is_new));
+        self.advance(scheduler, false);
+    }
+
+    /// Gives the tasks that were passed their turns again.
+    pub fn go_back(&mut self, scheduler: &Scheduler) {
+        for (owner, mut rank, head) in mem::take(&mut self.passed) {
+            let (Source::Drawn(position), Some(line)) = (rank.source, self.lines.get_mut(&owner)) else {
+                continue;
+            };
+            rank = line.ranks.iter().map(|it| it.0).find(|it| it.source == rank.source).unwrap_or(rank);
+            line.ranks.retain(|it| it.0.source != rank.source);
+            self.heads[position].retain(|it| it.place.footprint() != head.place.footprint());
+            self.heads[position].push(head);
+            self.put_back(owner, rank, position);
+            self.first = None;
         }
         self.settle(scheduler);
     }

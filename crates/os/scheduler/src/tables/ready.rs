@@ -55,7 +55,7 @@ impl Part {
         }
     }
 
-    fn take_place(&mut self, place: QueueKey) {
+    pub(crate) fn take_place(&mut self, place: QueueKey) {
         if self.edit_queue(place, |ready| ready.insert(place, ()).is_none()) {
             self.levels.add((place.class.has_needs(), place.priority.0), 1);
             if place.class.has_memory() {

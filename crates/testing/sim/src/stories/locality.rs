@@ -6,6 +6,7 @@ use crate::sim::{Sim, os};
 use crate::workers::Workers;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::Client;
@@ -26,10 +27,14 @@ fn task(id: &str, input: Option<&str>, output_bytes: u64) -> Value {
 }
 
 async fn run(sim: &Arc<Sim>, client: &Client, tasks: impl Iterator<Item = Value>) -> Job {
+    run_at(sim, client, tasks, Pace::default()).await
+}
+
+async fn run_at(sim: &Arc<Sim>, client: &Client, tasks: impl Iterator<Item = Value>, pace: Pace) -> Job {
     let _workers = Workers::start(sim);
     sleep(Duration::from_secs(2)).await;
     let file = String::from_iter(tasks.map(|task| format!("{task}\n")));
-    let job = submit(client, "job", file.as_bytes(), Pace::default()).await.unwrap();
+    let job = submit(client, "job", file.as_bytes(), pace).await.unwrap();
     client.jobs().wait(&job, |_| {}).await.unwrap();
     client.jobs().get("job").await.unwrap()
 }
@@ -98,6 +103,44 @@ fn the_readers_of_one_file_still_spread_over_all_machines() {
 }
 
 #[test]
+fn a_job_that_writes_much_uses_few_partitions_and_a_light_one_all() {
+    for (bytes, partitions) in [(8 * BYTES, 3), (100, 8)] {
+        tell_with(
+            |scenario| Scenario { work_partitions: 8, ..machines(scenario) },
+            async |sim, client| {
+                let tasks = (0..100).map(|number| task(&format!("{number}/out"), None, bytes));
+                let job = run(sim, &client, tasks).await;
+                let world = sim.world();
+                let parts = world.work_databases().filter_map(|it| os(it).scheduler.parts.get(&job.id));
+                assert_eq!(parts.filter(|part| part.progress.done > 0).count(), partitions);
+            },
+        );
+    }
+}
+
+#[test]
+fn under_a_backlog_the_tasks_of_a_scatter_wait_for_the_machine_that_has_their_inputs() {
+    tell_with(machines, async |sim, client| {
+        let scatter = |number: u32| {
+            let (id, parts) = (format!("s{number}"), 0..12);
+            let path = |part| format!("/s{number}/{part}");
+            let writes =
+                Vec::from_iter(parts.clone().map(|part| json!({"path": path(part), "bytes": BYTES})));
+            let reader = |part| {
+                let sim = json!({"sleep_ms": 50 + (number + part) * 37 % 100, "reads": [path(part)]});
+                json!({"id": format!("{id}/{part}"), "after": [id], "sim": sim})
+            };
+            let writer = json!({"id": id, "sim": {"sleep_ms": 100, "writes": writes}});
+            Vec::from_iter([writer].into_iter().chain(parts.map(reader)))
+        };
+        let progress = run(sim, &client, (0..400).flat_map(scatter)).await.progress;
+        let share = progress.local_read_bytes * 100 / progress.large_read_bytes;
+        println!("SHARE {share}");
+        assert!(share >= 80, "{share}");
+    });
+}
+
+#[test]
 fn under_a_backlog_on_as_many_partitions_as_workers_chains_stay_near_their_inputs() {
     tell_with(
         |scenario| Scenario { work_partitions: 8, ..machines(scenario) },
@@ -109,7 +152,9 @@ fn under_a_backlog_on_as_many_partitions_as_workers_chains_stay_near_their_input
                 task["group"] = (number / 4 % 8).to_string().into();
                 task
             };
-            let progress = run(sim, &client, (0..3200).map(step)).await.progress;
+            // This rate takes all the partitions.
+            let pace = Pace { rate: NonZeroU32::new(1_000_000), ..Pace::default() };
+            let progress = run_at(sim, &client, (0..3200).map(step), pace).await.progress;
             let share = progress.local_read_bytes * 100 / progress.large_read_bytes;
             assert!(share >= 60, "{share}");
         },
