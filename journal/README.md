@@ -85,7 +85,8 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 
 | decision | outcome | rests on |
 | --- | --- | --- |
-| [Locality](locality.md) | A task goes to a machine that has its inputs. Under a backlog that gains little so far | measured |
+| [Locality](locality.md) | A task goes to a machine that has its inputs | measured |
+| [Few partitions, and passing](passing.md) | A heavy job uses few partitions, and a task waits for the full worker that has its inputs | measured |
 | [Steering a job](steering-jobs.md) | Pausing, resuming, a new priority, and retrying after a cancellation | the simulator |
 | [Shares of slot time](shares-of-slot-time.md) | Teams, owners and jobs share the whole cluster by the time that they hold slots | measured |
 | [Realms on workers](realms-on-workers.md) | Each team with a directory has its own folders, cache and keepers | reasoning |

@@ -1,5 +1,7 @@
 # Running a task where its inputs are
 
+> Since then, [a heavy job uses few partitions, and a task may be passed](passing.md) while it waits for a near worker.
+
 **Problem.** Sixteen separate machines sent 2.9 bytes for each byte written, and their links set the rate. Two of those bytes are copies. We took the rest for reads, since no task was placed at its inputs.
 
 **Choice.** The leader picks the worker after it has found the task's inputs. It prefers a session whose machine has whole copies of them, by the holders in each input's hint. No task waits for such a worker while another has a free slot.

@@ -22,6 +22,7 @@ Each pinned block says which partitions it uses, so a resumed submission places 
 
 - A small job gets one partition for eight tasks, and at least three.
 - A paced job, or one that its workers hold back, gets one for 7,500 tasks a second, and as many from each store. Long lines count as several tasks.
+- Since then, a job of programs or of large files has its rate [bounded by its lines](passing.md).
 - A job whose rate is unknown gets all. To begin narrow and widen would cost every fast job its first second.
 
 **Measured** with release builds side by side, one run each, on three stores and at a load of 200 to 300 on 32 cores. The figures are µs of store CPU a task.

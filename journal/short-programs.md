@@ -1,5 +1,7 @@
 # Short programs, and tasks that wait in a worker
 
+> Since then, vacating, prefetching and the threads for transfers serve [all kinds of task](saving-without-slots.md), and vacating has a bound.
+
 **Problem.** On eight cores with eight slots we ran 0.6 times as many `sort`s of 4 kB as `xargs`, 0.2 times as many of 750 kB, and 0.55 times as many `minimap2`s of 16 ms.
 A slot was held while inputs were fetched, outputs were synced on three holders, and partition 0 was asked for the epoch. The advice was to give a worker more slots than
 programs or interpreters. Then an urgent call waited 29 s behind the tasks in those slots, and a worker that came late got none of them.
