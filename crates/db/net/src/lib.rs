@@ -10,7 +10,7 @@
 //! - [`private`] writes secret files, `descriptors` shares out file descriptors, and `cargo`, `frames` and `writer` turn values
 //!   into a stream and back.
 //! - `certificate` reads a credential, `access` is the file that holds one, and `authority` issues those.
-//! - `standstill`, `lobby` and `gate` bound the connections, and `tls` makes them, of a `socket`, a `stream` and `local`.
+//! - `standstill`, `lobby` and `gate` bound the connections, and `tls` makes them, of a `socket`, its `trains`, a `stream` and `local`.
 
 mod access;
 mod authority;
@@ -26,6 +26,7 @@ mod socket;
 mod standstill;
 mod stream;
 mod tls;
+mod trains;
 mod writer;
 
 pub use access::{Access, AccessError};

@@ -4,10 +4,13 @@
 //! buffer that each kept would be in no cache when its bytes came. This one exists only while it holds bytes, and the
 //! allocator then hands the same memory to one connection after another.
 
+use crate::trains::Trains;
+use socket2::SockRef;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::net::{TcpStream, UnixStream};
 
 const BUFFER_BYTES: usize = 32 << 10;
 const MOST_BUFFER_BYTES: usize = 256 << 10;
@@ -18,39 +21,79 @@ pub struct Socket<S> {
     pub(crate) inner: S,
     /// How many bytes the reader is waiting for. The buffer is that much larger, within bounds.
     pub(crate) wanted: usize,
+    pub(crate) trains: Option<Box<Trains>>,
+    /// Whether nothing is sent back, with which an acknowledgement could travel. TCP then gives every frame a packet for
+    /// that, unless it is asked to wait for a second frame.
+    pub(crate) is_one_way: bool,
     buffer: Vec<u8>,
     consumed: usize,
 }
 
 impl<S> From<S> for Socket<S> {
     fn from(inner: S) -> Socket<S> {
-        Socket { inner, wanted: 0, buffer: Vec::new(), consumed: 0 }
+        Socket { inner, wanted: 0, trains: None, is_one_way: false, buffer: Vec::new(), consumed: 0 }
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
+impl<S> Socket<S> {
+    /// Fills an empty buffer, or else reads straight `into` the reader's.
+    fn poll_refill(&mut self, context: &mut Context<'_>, into: &mut ReadBuf<'_>) -> Poll<io::Result<()>>
+    where
+        S: AsyncRead + Unpin,
+    {
+        if into.remaining() >= DIRECT_BYTES {
+            return Pin::new(&mut self.inner).poll_read(context, into);
+        }
+        let more = if self.wanted > BUFFER_BYTES { self.wanted } else { 0 };
+        let mut fresh = Vec::with_capacity(MOST_BUFFER_BYTES.min(BUFFER_BYTES + more));
+        ready!(pin!(self.inner.read_buf(&mut fresh)).poll(context))?;
+        self.buffer = fresh;
+        Poll::Ready(Ok(()))
+    }
+
+    fn hand_out(&mut self, into: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let end = self.buffer.len().min(self.consumed + into.remaining());
+        into.put_slice(&self.buffer[self.consumed..end]);
+        self.consumed = end;
+        if end == self.buffer.len() {
+            (self.buffer, self.consumed) = (Vec::new(), 0);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncRead for Socket<UnixStream> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        into: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.buffer.is_empty() {
+            ready!(self.poll_refill(context, into))?;
+        }
+        self.hand_out(into)
+    }
+}
+
+impl AsyncRead for Socket<TcpStream> {
     fn poll_read(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Socket { inner, wanted, buffer, consumed } = self.get_mut();
-        if buffer.is_empty() {
-            if into.remaining() >= DIRECT_BYTES {
-                return Pin::new(inner).poll_read(context, into);
+        let socket = self.get_mut();
+        match &mut socket.trains {
+            _ if !socket.buffer.is_empty() => {}
+            Some(trains) => socket.buffer = ready!(trains.poll_read(&socket.inner, context))?,
+            None => {
+                ready!(socket.poll_refill(context, into))?;
+                if socket.is_one_way {
+                    // The system forgets this whenever an acknowledgement has waited in vain.
+                    SockRef::from(&socket.inner).set_tcp_quickack(false)?;
+                }
             }
-            let bytes = if *wanted > BUFFER_BYTES { MOST_BUFFER_BYTES } else { BUFFER_BYTES };
-            let mut fresh = Vec::with_capacity(bytes.min(*wanted + BUFFER_BYTES));
-            ready!(pin!(inner.read_buf(&mut fresh)).poll(context))?;
-            (*buffer, *consumed) = (fresh, 0);
         }
-        let end = buffer.len().min(*consumed + into.remaining());
-        into.put_slice(&buffer[*consumed..end]);
-        *consumed = end;
-        if end == buffer.len() {
-            *buffer = Vec::new();
-        }
-        Poll::Ready(Ok(()))
+        socket.hand_out(into)
     }
 }
 

@@ -74,8 +74,13 @@ impl AsyncWrite for Stream {
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         if let Stream::Tls { tls, is_corked } = self.get_mut() {
             ready!(Pin::new(&mut *tls).poll_flush(context))?;
+            let socket = tls.get_ref().0;
             if std::mem::take(is_corked) {
-                SockRef::from(&tls.get_ref().0.inner).set_tcp_cork(false)?;
+                SockRef::from(&socket.inner).set_tcp_cork(false)?;
+            }
+            if socket.trains.is_some() {
+                // Otherwise TCP acknowledges every segment of the next train, if that comes after a pause.
+                SockRef::from(&socket.inner).set_tcp_quickack(false)?;
             }
         }
         Poll::Ready(Ok(()))

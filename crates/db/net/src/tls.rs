@@ -9,6 +9,7 @@ use crate::certificate::{credential_in, server_name};
 use crate::local::{Secrets, may_be_near};
 use crate::socket::Socket;
 use crate::stream::{LEAST_SEND_BYTES, Stream};
+use crate::trains::Trains;
 use crate::{Access, AccessError, Credential, FrameError, FrameReader, FrameWriter, Gate, Pass, Right, Role};
 use rustls::crypto::ring::{cipher_suite, kx_group};
 use rustls::crypto::{CryptoProvider, SupportedKxGroup};
@@ -293,7 +294,7 @@ impl Connector {
     ) -> Result<Connection, ConnectError> {
         let connector =
             self.tls.with_alpn(protocols(&[service], peer == Role::Holder && may_be_near(&socket)));
-        let mut stream = connector.connect(server_name(peer), prepare(socket)?).await?;
+        let mut stream = connector.connect(server_name(peer), prepare(socket, peer)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(SEND_BYTES));
         let (Socket { inner: socket, .. }, session) = stream.get_ref();
         self.refuse_revoked(session)?;
@@ -330,15 +331,16 @@ impl Connector {
 pub struct Acceptor {
     tls: TlsAcceptor,
     gate: Gate,
-    send_bytes: usize,
+    role: Role,
 }
 
 impl Acceptor {
     pub fn new(access: &Access, gate: Gate) -> Result<Acceptor, AccessError> {
         let Keys { roots, chain, key } = Keys::parse(access)?;
-        let (protocols, send_bytes) = match access.credential()?.role {
-            Role::Store => (protocols(&Service::ALL, false), LEAST_SEND_BYTES),
-            Role::Holder => (protocols(&[Service::Requests], true), SEND_BYTES),
+        let role = access.credential()?.role;
+        let protocols = match role {
+            Role::Store => protocols(&Service::ALL, false),
+            Role::Holder => protocols(&[Service::Requests], true),
             _ => return Err(damaged("they are not a store's")),
         };
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider(ALL_EXCHANGES))
@@ -350,13 +352,14 @@ impl Acceptor {
         let mut config = builder.with_single_cert(chain, key).map_err(damaged)?;
         config.alpn_protocols = protocols;
         config.send_tls13_tickets = 0;
-        Ok(Acceptor { tls: Arc::new(config).into(), gate, send_bytes })
+        Ok(Acceptor { tls: Arc::new(config).into(), gate, role })
     }
 
     pub async fn accept(&self, socket: TcpStream) -> Result<(Connection, Pass), ConnectError> {
         promptly(async {
-            let mut stream = self.tls.accept(prepare(socket)?).await?;
-            stream.get_mut().1.set_buffer_limit(Some(self.send_bytes));
+            let mut stream = self.tls.accept(prepare(socket, self.role)?).await?;
+            let send_bytes = if self.role == Role::Holder { SEND_BYTES } else { LEAST_SEND_BYTES };
+            stream.get_mut().1.set_buffer_limit(Some(send_bytes));
             let (Socket { inner: socket, .. }, session) = stream.get_ref();
             let secrets = match may_become_local(session) {
                 true => Some(Box::new(Secrets::of(session, socket.peer_addr()?, socket.local_addr()?)?)),
@@ -383,7 +386,7 @@ async fn promptly<T>(handshake: impl Future<Output = Result<T, ConnectError>>) -
     timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| ConnectError::TimedOut)?
 }
 
-fn establish(stream: TlsStream<Socket<TcpStream>>) -> Result<Connection, ConnectError> {
+fn establish(mut stream: TlsStream<Socket<TcpStream>>) -> Result<Connection, ConnectError> {
     let (_, session) = stream.get_ref();
     let mut all =
         Service::ALL.into_iter().flat_map(|service| service.protocols().map(move |it| (service, it)));
@@ -391,6 +394,7 @@ fn establish(stream: TlsStream<Socket<TcpStream>>) -> Result<Connection, Connect
     let chosen = all.find(|(_, (_, name))| agreed == Some(name));
     let (service, (format, _)) = chosen.ok_or(ConnectError::WrongVersion)?;
     let peer = peer_of(session).ok_or(ConnectError::WrongCluster)?;
+    stream.get_mut().0.is_one_way = service == Service::Replication;
     let (reader, writer) = halves(stream.into(), format);
     Ok(Connection { peer, service, format, is_local: false, reader, writer })
 }
@@ -404,9 +408,13 @@ fn peer_of(session: &CommonState) -> Option<Credential> {
     credential_in(session.peer_certificates()?.first()?)
 }
 
-fn prepare(socket: TcpStream) -> io::Result<Socket<TcpStream>> {
+/// For a connection to a `server` of that role. A store's frames are mostly small, and must not wait.
+fn prepare(socket: TcpStream, server: Role) -> io::Result<Socket<TcpStream>> {
     keep_close_watch(&socket)?;
-    Ok(socket.into())
+    let trains = (server == Role::Holder && !may_be_near(&socket)).then(|| Trains::of(&socket)).flatten();
+    let mut socket = Socket::from(socket);
+    socket.trains = trains.map(Box::new);
+    Ok(socket)
 }
 
 #[allow(deprecated, reason = "`ring` has no post-quantum key exchange, but builds with only a C compiler")]
