@@ -38,6 +38,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [The beat](beat.md) | Not adopted: gathering from a third of the load saves a sixth of a paced night's store CPU. Lingering workers, naps and threads for peers gained little | rivals |
 | [Gathering](gathering.md) | Under load, calls wait up to 12 ms for their entry, which saves up to a third of a store's CPU. One sync for a commit writes half as much again, and lost. *Replaced by the steady pace* | rivals |
 | [TLS records](tls-records.md) | A record layer of our own saved too little; only a cheaper exchange and cipher stay | measured |
+| [The wire](the-wire.md) | Blocks travel behind their frames, in full segments with one acknowledgement a train, and by a Unix socket to the own holder | measured |
 | [Admission](admission.md) | The store weighs each call before it is logged, and admits a share of its memory at a time | reasoning |
 | [Many jobs](many-jobs.md) | A job costs one small row where it has no tasks, and a task one row whatever its number | reasoning |
 | [Rows and dispatch at size](rows-and-dispatch-at-size.md) | No row grows with a job, congested senders come back gradually, and a dispatch sees a window of queues | measured |
