@@ -57,6 +57,9 @@ The last is [what a holder's connections do](../crates/db/net/src/trains.rs), on
 One reader of 300 MiB took as long as before, in eight alternating runs: a median of 0.59 s for both at 4 Gbit/s, and 0.17 s without a limit.
 With ordinary packets it is off. The network card's offloads merge those, and a sender's first window is a few kilobytes, so each silence would cost a round of slow start.
 
+On the 24 virtual machines the gain was much smaller, since a reader there is often late anyway. Beyond the packets that its bytes would fill, a task cost 9.0 with trains, and 10.1 to 10.4 in three builds without.
+These are single runs of builds that differ in other ways too, and the tunnel's CPU time for a byte showed no difference. So trains are worth about one packet of 31 there.
+
 Links between stores carry frames one way, so TCP never learns to wait with an acknowledgement. With `TCP_QUICKACK` off, the script's small frames cost 0.5 acknowledgements each, for 1.0.
 
 ## Wrong guesses
