@@ -36,8 +36,9 @@ use tokio::time::{Instant, timeout};
 const PUSH_QUEUE: usize = 1024;
 /// A connection that has been unused for this long is closed when another is opened.
 const IDLE_LINK: Duration = Duration::from_secs(20);
-/// The most connections that a subscriber keeps open for calls.
-const SUBSCRIBER_LINKS: usize = 8;
+/// The most connections that a subscriber keeps open for calls. A worker that is sent to a store without one shakes hands
+/// while its slots idle.
+const SUBSCRIBER_LINKS: usize = 32;
 /// The same for large transfers, which go to any holder, and start slowly on a new connection.
 const SUBSCRIBER_BULK_LINKS: usize = 512;
 /// How long one store is given to tell its status before it is asked again.

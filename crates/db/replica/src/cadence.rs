@@ -10,6 +10,9 @@
 //!
 //! Nearly every entry of a *loaded* thread sends some awaited message, each of which would make an entry elsewhere, and
 //! that another. So its messages gather all the same.
+//!
+//! A loaded thread whose commits take longer than the pace is *strained*. Its callers wait for the cluster's cores, links
+//! or disks, which mostly pay by the entry and by the packet. So it logs only at every other instant.
 
 use crate::Config;
 use std::mem;
@@ -19,6 +22,10 @@ use tablestack_wire::frames::Wait;
 
 /// The load is a moving average over about so many beats.
 const BEATS_AVERAGED: f32 = 4.0;
+/// The time of a commit is a moving average over about so many entries.
+const COMMITS_AVERAGED: u32 = 16;
+/// If its commits are slow, a thread counts as loaded from this many times fewer bytes.
+const SLOW_LOAD_DIVISOR: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Cadence {
@@ -28,6 +35,8 @@ pub(crate) struct Cadence {
     deliveries: Rate,
     /// The size of the calls that may gather, without their blobs.
     patient_bytes: Rate,
+    /// From logging an entry to applying it.
+    commit_time: Duration,
     /// When calls are next logged, if they gather.
     gathers_until: Option<Duration>,
     is_due: bool,
@@ -55,6 +64,10 @@ impl Cadence {
         self.deliveries.this_beat += 1;
     }
 
+    pub fn note_commit(&mut self, took: Duration) {
+        self.commit_time = (self.commit_time * (COMMITS_AVERAGED - 1) + took) / COMMITS_AVERAGED;
+    }
+
     /// Whether most of the latest calls could not wait. Their partition messages then cannot either.
     pub fn is_hurried(&self) -> bool {
         let lately = |rate: &Rate| rate.mean * BEATS_AVERAGED + rate.this_beat as f32;
@@ -62,7 +75,12 @@ impl Cadence {
     }
 
     pub fn is_loaded(&self, config: &Config) -> bool {
-        self.patient_bytes.mean >= config.loaded_from_bytes as f32
+        self.patient_bytes.mean >= config.loaded_from_bytes as f32 || self.is_strained(config)
+    }
+
+    pub fn is_strained(&self, config: &Config) -> bool {
+        self.commit_time >= config.gather
+            && self.patient_bytes.mean >= (config.loaded_from_bytes / SLOW_LOAD_DIVISOR) as f32
     }
 
     /// Called at each beat.
@@ -77,7 +95,8 @@ impl Cadence {
         self.is_due = self.gathers_until.is_none_or(|until| now >= until);
         if self.is_due {
             let is_busy = self.patient.mean + self.deliveries.mean >= config.gather_from_calls as f32;
-            self.gathers_until = is_busy.then(|| now + time.until_multiple_of(config.gather));
+            let gather = config.gather * if self.is_strained(config) { 2 } else { 1 };
+            self.gathers_until = is_busy.then(|| now + time.until_multiple_of(gather));
         }
     }
 

@@ -21,8 +21,15 @@ const BUSY_SHARE: f64 = 0.5;
 /// Threads that wait less than this for each turn on a core are not starved, however short their turns are. Waits as short
 /// come of the work that the store causes itself, such as a network tunnel's.
 const HARMLESS_WAIT: Duration = Duration::from_micros(500);
+/// A hypervisor that withholds less than this share of the cores only makes the machine a slower one. What it withholds
+/// grows with the store's own packets and writes.
+const HARMLESS_STEAL: f64 = 0.6;
 /// The unit of the times in `/proc/stat`.
 const JIFFY: Duration = Duration::from_millis(10);
+/// The columns of a core's line there.
+const IDLE: usize = 4;
+const AWAITING_IO: usize = 5;
+const STOLEN: usize = 8;
 /// So many intervals are remembered. On a machine where all are crowded, one lucky interval must not attract a
 /// leadership.
 const MEMORY: usize = 3;
@@ -40,8 +47,28 @@ struct ThreadTimes {
 struct Reading {
     at: Instant,
     threads: BTreeMap<OsString, ThreadTimes>,
-    /// How long this process's cores have been idle.
+    unused: Unused,
+}
+
+/// For how long no program has used this process's cores.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Unused {
     idle: Duration,
+    stolen: Duration,
+}
+
+impl Unused {
+    fn since(self, before: Unused) -> Unused {
+        Unused {
+            idle: self.idle.saturating_sub(before.idle),
+            stolen: self.stolen.saturating_sub(before.stolen),
+        }
+    }
+
+    /// The part that is no sign of starvation, if the cores had so much time in all.
+    fn harmless(self, all: Duration) -> Duration {
+        if self.stolen < all.mul_f64(HARMLESS_STEAL) { self.idle + self.stolen } else { self.idle }
+    }
 }
 
 /// What one interval showed.
@@ -70,8 +97,9 @@ pub async fn watch(node: Arc<Node>) {
         tokio::time::sleep(INTERVAL).await;
         let now = Reading::after(&before.threads);
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let idle = now.idle.saturating_sub(before.idle);
-        let cpu = judge.judge(Interval::of(&now.threads_since(&before), idle, now.at - before.at, cores));
+        let elapsed = now.at - before.at;
+        let idle = now.unused.since(before.unused).harmless(elapsed * cores as u32);
+        let cpu = judge.judge(Interval::of(&now.threads_since(&before), idle, elapsed, cores));
         if cpu != told {
             node.inboxes().for_each(|inbox| inbox.push(Input::Cpu(cpu)));
         }
@@ -102,7 +130,7 @@ impl Reading {
             .unwrap_or_default()
             .saturating_sub(threads.values().map(|thread| thread.ran).sum());
         threads.insert(OsString::new(), ThreadTimes { ran, ..ThreadTimes::default() });
-        Reading { at: Instant::now(), threads, idle: idle_time().unwrap_or_default() }
+        Reading { at: Instant::now(), threads, unused: unused_time().unwrap_or_default() }
     }
 
     fn threads_since(&self, before: &Reading) -> Vec<ThreadTimes> {
@@ -127,25 +155,29 @@ fn process_time() -> Option<Duration> {
 }
 
 /// The sum over the cores that this process may use.
-fn idle_time() -> Option<Duration> {
+fn unused_time() -> Option<Unused> {
     let status = fs::read_to_string("/proc/self/status").ok()?;
     let allowed = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"))?;
-    idle_time_of(allowed.trim(), &fs::read_to_string("/proc/stat").ok()?)
+    unused_time_of(allowed.trim(), &fs::read_to_string("/proc/stat").ok()?)
 }
 
 /// `allowed` is a list such as `0-3,8`.
-fn idle_time_of(allowed: &str, stat: &str) -> Option<Duration> {
+fn unused_time_of(allowed: &str, stat: &str) -> Option<Unused> {
     let range = |text: &str| {
         let (first, last) = text.split_once('-').unwrap_or((text, text));
         Some(first.parse::<u64>().ok()?..=last.parse().ok()?)
     };
     let allowed: Vec<_> = allowed.split(',').map(range).collect::<Option<_>>()?;
-    let idle_jiffies = |line: &str| {
-        let mut fields = line.strip_prefix("cpu")?.split(' ').map(|field| field.parse::<u64>().ok());
-        let (core, idle, awaiting_io) = (fields.next()??, fields.nth(3)??, fields.next()??);
-        allowed.iter().any(|range| range.contains(&core)).then_some(idle + awaiting_io)
+    let sum_of = |columns: &[usize]| {
+        let jiffies = |line: &str| {
+            let fields =
+                Vec::from_iter(line.strip_prefix("cpu")?.split(' ').map(|it| it.parse::<u64>().ok()));
+            let (core, counts) = (fields[0]?, columns.iter().filter_map(|&column| *fields.get(column)?));
+            allowed.iter().any(|range| range.contains(&core)).then(|| counts.sum::<u64>())
+        };
+        JIFFY.mul_f64(stat.lines().filter_map(jiffies).sum::<u64>() as f64)
     };
-    Some(JIFFY.mul_f64(stat.lines().filter_map(idle_jiffies).sum::<u64>() as f64))
+    Some(Unused { idle: sum_of(&[IDLE, AWAITING_IO]), stolen: sum_of(&[STOLEN]) })
 }
 
 impl Interval {
@@ -212,9 +244,19 @@ mod tests {
     #[test]
     fn a_store_whose_cores_are_often_idle_is_not_crowded() {
         let stat = "cpu  9 9 9 900 9\ncpu0 1 1 1 40 10 1\ncpu1 1 1 1 700 0 1\ncpu2 1 1 1 50 0 1\nctxt 5";
-        let idle = idle_time_of("0,2-3", stat).unwrap();
+        let idle = unused_time_of("0,2-3", stat).unwrap().idle;
         assert_eq!(idle, SECOND);
         assert_eq!(Interval::of(&threads((1_000, 4_000), true), idle, SECOND, 2).crowding, 0);
+    }
+
+    #[test]
+    fn a_hypervisor_crowds_a_store_only_if_it_withholds_most_of_its_cores() {
+        let crowding = |stolen: u64| {
+            let unused = unused_time_of("0-1", &format!("cpu0 1 1 1 0 0 1 1 {stolen} 0 0")).unwrap();
+            let threads = threads((2_000 - 10 * stolen, 4_000), true);
+            Interval::of(&threads, unused.harmless(2 * SECOND), SECOND, 2).crowding
+        };
+        assert_eq!([100, 140].map(crowding), [0, 450]);
     }
 
     #[test]

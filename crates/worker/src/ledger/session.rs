@@ -474,7 +474,7 @@ impl<T: Task> Session<T> {
     ) -> Dispatch {
         let can_wait = match self.news_since {
             None if !self.urgent => Wait::ForTick,
-            Some(_) if !self.urgent && may_gather => Wait::ToGather,
+            _ if may_gather => Wait::ToGather,
             _ => Wait::No,
         };
         let count = batch_len(self.unsent.iter().map(|piece| piece.size));

@@ -255,6 +255,16 @@ fn only_the_reports_of_long_tasks_gather_and_they_leave_just_before_the_leaders_
 }
 
 #[test]
+fn a_worker_with_long_tasks_says_at_once_that_it_leaves_but_that_may_gather() {
+    let (mut scenario, session) = Scenario::running(0..SLOTS);
+    scenario.pass(8 * GATHER);
+    scenario.finish(session, 0);
+    scenario.ledger.leave();
+    let dispatch = scenario.send().unwrap();
+    assert_eq!((dispatch.exchange.leaving, dispatch.can_wait), (true, Wait::ToGather));
+}
+
+#[test]
 fn a_report_lets_at_most_two_departures_pass_and_none_if_a_brief_task_has_ended() {
     let cases =
         [(false, false, 2 * GATHER + GATHER / 2), (true, false, LINGER / 2), (true, true, GATHER / 2)];

@@ -187,7 +187,12 @@ impl LeadershipTransfer {
         let is_only_busy = cx.pace.cpu.is_only_busy_beside(its.standing.cpu);
         // A store that has just given a leadership away is quick only because it is rid of it.
         let would_return = its.standing.readiness == Readiness::Slow;
-        let excused = if is_only_busy || would_return { cx.config.election } else { Duration::ZERO };
+        let excused = match is_only_busy || would_return {
+            true => cx.config.election,
+            // The calls of a loaded partition would wait longer for its next leader to run the log.
+            false if cx.cadence.is_loaded(&cx.config) => BUSY_COMMIT,
+            false => Duration::ZERO,
+        };
         self.weigh_slowness(cx, delay.saturating_sub(excused), its.standing.delay());
         if self.slow_for >= cx.config.slow_timeout {
             tracing::info!(?delay, "this store is slow; transferring a leadership to store {transferee}");

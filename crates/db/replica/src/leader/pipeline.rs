@@ -88,7 +88,9 @@ impl Pipeline {
     /// Takes out the entry that is about to be applied, and returns its callers.
     pub fn pop(&mut self, cx: &mut Context, is_backed_up: bool) -> Vec<Caller> {
         let Some(entry) = self.entries.pop_front() else { return Vec::new() };
-        cx.commit_times.record(cx.since(entry.at));
+        let took = cx.since(entry.at);
+        cx.commit_times.record(took);
+        cx.cadence.note_commit(took);
         if entry.is_full {
             self.full -= 1;
             if entry.has_queued(cx) {

@@ -5,6 +5,8 @@
 //! gathered for a beat. The receiving database drops repeats and whatever follows a gap, which is why a sender in any
 //! doubt can simply go back to its last receipt. This is go-back-N, with receipts as cumulative acknowledgements.
 //!
+//! A [strained](crate::cadence) thread's batches wait for the beat too, and so share a packet with its receipts.
+//!
 //! Two leaders may each have their majority, and be cut off from each other. A sender then goes by way of
 //! a third store, until a ping shows that the direct way is open again.
 
@@ -47,6 +49,8 @@ struct Sender {
     flow: Flow,
     /// Whether an unsent batch has an [awaited](tablestack_engine::Message::is_awaited) message.
     is_awaited: bool,
+    /// Whether the window has kept batches back.
+    is_backed_up: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -79,6 +83,9 @@ impl Senders {
             if cx.beat {
                 sender.check_time(cx, to);
             }
+            if sender.waits_for_beat(cx) {
+                continue;
+            }
             while sender.next() < outbox.end() && sender.has_room(cx) {
                 let Some(node) = cx.likely_leader(to) else { break };
                 if node != sender.route.node {
@@ -88,6 +95,7 @@ impl Senders {
                 let batches = sender.pack(cx, self.source, outbox);
                 cx.send_along(sender.route, to, StreamNews::Batches(batches));
             }
+            sender.is_backed_up = sender.next() < outbox.end();
             if cx.ticks > 0 && sender.route.via.is_some() {
                 cx.send(sender.route.node, self.source, Says::Ping(cx.now));
             }
@@ -159,6 +167,11 @@ impl Senders {
 impl Sender {
     fn next(&self) -> u64 {
         self.in_flight.back().map_or(0, |(end, _)| *end).max(self.received)
+    }
+
+    fn waits_for_beat(&self, cx: &Context) -> bool {
+        let may_gather = self.flow == Flow::Open && !self.is_awaited && !cx.cadence.is_hurried();
+        may_gather && !cx.beat && !self.is_backed_up && cx.cadence.is_strained(&cx.config)
     }
 
     fn has_room(&self, cx: &Context) -> bool {

@@ -59,6 +59,18 @@ fn a_busy_leader_logs_at_a_steady_pace_and_its_ticks_take_no_entry_of_their_own(
 }
 
 #[test]
+fn a_loaded_leader_whose_commits_are_slow_logs_half_as_often() {
+    let entries = |loaded_from_bytes| {
+        let mut cluster =
+            Cluster::with(3, Config { gather: 2 * STEP, loaded_from_bytes, ..Config::default() });
+        entries_for(&mut cluster, Wait::ToGather);
+        entries_for(&mut cluster, Wait::ToGather)
+    };
+    let (unloaded, loaded) = (entries(u32::MAX), entries(0));
+    assert!(unloaded >= 95 && loaded <= 55, "{unloaded} and {loaded} entries");
+}
+
+#[test]
 fn a_call_that_cannot_wait_passes_those_that_gather() {
     let idle = time_of_calls(&mut cluster(), Wait::No);
     assert_eq!(time_of_calls(&mut busy_cluster(), Wait::No), idle);
