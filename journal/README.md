@@ -78,6 +78,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Handles](handles.md) | A design by which names leave the commit. Its first stage is a patch | measured |
 | [Following names](following-names.md) | A task goes where most of its names are | measured |
 | [Planning once](planning-once.md) | A commit need not look up its inputs again | measured |
+| [Strained stores](strained-stores.md) | On many stores a packet costs more than its calls. A loaded leader whose commits are slow logs half as often, and workers' moves gather | measured |
 | [The night's cost](night-cost.md) | A loaded thread's messages all gather, and a worker wakes once for many tasks | measured |
 | [Pacing by delay](pacing-by-delay.md) | Every submitter yields to late stores. A congestion window cost too much | rivals |
 
