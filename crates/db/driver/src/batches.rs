@@ -2,17 +2,18 @@
 //!
 //! A request costs its holder more than 100 kB of bytes do: packets, wake-ups and a sync. So while one *batch* is
 //! unanswered the next one gathers, as in Nagle's algorithm (1984). The busier the machines, the larger the batches.
-//! A writer that is alone has nobody to wait for, so only its blocks that come at one moment share a batch.
+//! A writer that is alone has nobody to wait for, so its blocks wait only in the middle of long content.
 
 use crate::lock::lock;
 use crate::task::Owned;
 use futures::FutureExt;
-use futures::future::{Shared, WeakShared, select};
+use futures::future::{OptionFuture, Shared, WeakShared, join, select};
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tablestack_wire::limits::BLOCK_BYTES;
 use tokio::sync::oneshot::{self, error::TryRecvError};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 /// The pieces of a full batch are together as large as one block.
 const MOST_BYTES: usize = 4 * BLOCK_BYTES;
@@ -23,12 +24,16 @@ const LONGEST_WAIT: Duration = Duration::from_millis(40);
 const SOLITUDE: Duration = Duration::from_millis(200);
 
 /// Who has sent a block.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Sender {
     /// Tells writers apart.
     pub writer: u64,
     /// Its timeout, and whether it is hasty. A batch is given up as one, so all its senders have the same.
     pub patience: (Duration, bool),
+    /// How long it is worth waiting for the blocks of others, even if no batch is ahead.
+    pub slack: Duration,
+    /// Its next block is about to come.
+    pub has_more: bool,
 }
 
 /// Where blocks `B` gather into batches, whose outcome is `T`. A batch ends early when nobody waits for it any more.
@@ -69,16 +74,16 @@ impl<B: Send + 'static, T: Clone + Send + Sync + 'static> Dock<B, T> {
             return joined;
         }
         let met_at = latest.as_ref().and_then(|it| it.met_at).filter(|at| at.elapsed() < SOLITUDE);
-        let ahead =
-            latest.take().and_then(|mut it| (met_at.is_some() && it.is_under_way()).then_some(it.end));
+        let waits = met_at.is_some() || sender.has_more;
+        let ahead = latest.take().and_then(|mut it| (waits && it.is_under_way()).then_some(it.end));
+        let due_at = met_at.filter(|_| !sender.slack.is_zero()).map(|_| Instant::now() + sender.slack);
         let ((may_wait, is_full), (ending, end)) = (oneshot::channel(), oneshot::channel());
         let load = Arc::new(Mutex::new(Some(Vec::from_iter(block))));
         let loaded = load.clone();
         let outcome = Owned::spawn(async move {
             let _ending: oneshot::Sender<()> = ending;
-            if let Some(ahead) = ahead {
-                let _ = timeout(LONGEST_WAIT, select(ahead, is_full)).await;
-            }
+            let turn = join(OptionFuture::from(ahead), OptionFuture::from(due_at.map(sleep_until)));
+            let _ = timeout(LONGEST_WAIT, select(pin!(turn), is_full)).await;
             let blocks = lock(&loaded).take();
             send(blocks.unwrap_or_default()).await
         })
@@ -116,8 +121,9 @@ impl<B, T: Clone + Send + 'static> Latest<B, T> {
         let fits = self.may_wait.is_some() && sender.patience == self.sender.patience;
         let blocks = load.as_mut().filter(|_| fits)?;
         blocks.extend(block.take());
+        let is_last = self.met_at.is_none() && !sender.has_more && self.sender.has_more;
         (self.bytes, self.sender) = (self.bytes + bytes, sender);
-        if self.bytes + BLOCK_BYTES > MOST_BYTES || blocks.len() == MOST_BLOCKS {
+        if is_last || self.bytes + BLOCK_BYTES > MOST_BYTES || blocks.len() == MOST_BLOCKS {
             self.may_wait = None;
         }
         Some((blocks.len() - 1, outcome))
@@ -134,6 +140,14 @@ mod tests {
 
     /// Each block comes at a time, from a writer, with a size. Gives when each left, and in a batch of how many.
     async fn departures(answer_ms: u32, blocks: &[(u32, u64, usize)]) -> Vec<(u128, usize)> {
+        departures_as(answer_ms, blocks, |_| Sender::default()).await
+    }
+
+    async fn departures_as(
+        answer_ms: u32,
+        blocks: &[(u32, u64, usize)],
+        like: fn(usize) -> Sender,
+    ) -> Vec<(u128, usize)> {
         let (dock, began) = (&Dock::default(), Instant::now());
         let send = move |blocks: Vec<usize>| async move {
             let left_at = began.elapsed().as_millis();
@@ -142,7 +156,7 @@ mod tests {
         };
         join_all(blocks.iter().enumerate().map(|(number, &(at, writer, bytes))| async move {
             sleep(at * MILLI).await;
-            let sender = Sender { writer, patience: Default::default() };
+            let sender = Sender { writer, ..like(number) };
             let (position, outcome) = dock.join(sender, (number, bytes), send);
             let (left_at, blocks) = outcome.await;
             assert_eq!(blocks[position], number);
@@ -165,6 +179,20 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn slack_is_used_only_among_other_writers() {
+        let blocks = [(0, 1, 9), (1, 2, 9), (9, 3, 9), (500, 4, 9)];
+        let like = |_| Sender { slack: 15 * MILLI, ..Sender::default() };
+        assert_eq!(departures_as(2, &blocks, like).await, [(0, 1), (16, 2), (16, 2), (500, 1)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_blocks_of_long_content_wait_for_each_other_until_the_last_comes() {
+        let blocks = [0, 1, 2, 3].map(|at| (at, 1, BLOCK_BYTES));
+        let like = |number| Sender { has_more: number < 3, ..Sender::default() };
+        assert_eq!(departures_as(10, &blocks, like).await, [(0, 1), (3, 3), (3, 3), (3, 3)]);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_full_batch_leaves_at_once() {
         let blocks = [0, 1, 2, 3, 4, 5].map(|number| (number, number.into(), BLOCK_BYTES));
         assert_eq!(departures(10, &blocks).await, [(0, 1), (4, 4), (4, 4), (4, 4), (4, 4), (14, 1)]);
@@ -174,7 +202,7 @@ mod tests {
     async fn a_batch_outlives_its_first_sender_and_takes_no_block_of_one_with_other_patience() {
         let dock = Dock::default();
         let join = |writer, is_hasty| {
-            let sender = Sender { writer, patience: (Duration::ZERO, is_hasty) };
+            let sender = Sender { writer, patience: (Duration::ZERO, is_hasty), ..Sender::default() };
             dock.join(sender, (writer, 1), |blocks| async { blocks }).1
         };
         let [first, second, hasty] = [join(1, false), join(2, false), join(3, true)];

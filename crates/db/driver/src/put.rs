@@ -96,14 +96,13 @@ struct Race<'a> {
 }
 
 impl Driver {
-    /// Saves a block of at most [`BLOCK_BYTES`], for `partition` to link. Each `writer` that is at work has its own number.
+    /// Saves a block of at most [`BLOCK_BYTES`], for `partition` to link.
     pub(crate) async fn save_block(
         &self,
         partition: PartitionId,
-        writer: u64,
+        sender: Sender,
         bytes: Bytes,
     ) -> Result<Saved> {
-        let sender = Sender { writer, patience: (self.timeout(), self.is_hasty()) };
         let (driver, len, checksum) = (self.clone(), bytes.len(), content::checksum(&bytes));
         let send = move |blocks: Vec<Block>| async move {
             driver.save_batch(partition, &blocks).await.map_err(Arc::new)
@@ -314,7 +313,7 @@ fn out_of_reach(volume: &Volume, cause: String) -> Error {
 
 fn shares_of<'a>(volume: &'a Volume, blocks: &[Block], spans: &[Span]) -> Vec<Share<'a>> {
     let share = |(part, site)| {
-        let cut = |(block, &span): (&Block, _)| Cut::new(span, volume.width).block_at(part, &block.bytes);
+        let cut = |(block, &span): (&Block, _)| Cut::new(span, volume.width).to_send(part, &block.bytes);
         Share { site, file: volume.id.file(part), blocks: blocks.iter().zip(spans).filter_map(cut).collect() }
     };
     // A small block has fewer pieces than its volume.
@@ -322,5 +321,5 @@ fn shares_of<'a>(volume: &'a Volume, blocks: &[Block], spans: &[Span]) -> Vec<Sh
 }
 
 fn bytes_of(blocks: &[BlockAt]) -> usize {
-    blocks.iter().map(|block| block.bytes.len()).sum()
+    blocks.iter().map(|block| block.bytes.len() + block.tail.len()).sum()
 }

@@ -159,7 +159,11 @@ impl Stock {
             Allotment { volume: entry.volume.clone(), offset, len }
         });
         let in_use = || entries.iter().filter(|entry| entry.is_in_use());
-        let is_strained = |entry: &Entry| entry.backlog() > BACKLOG_BYTES || entry.room() < BACKLOG_BYTES;
+        // A second stripe would have the same holders, and only split their syncs. It is opened in time to follow the first.
+        let is_strained = |entry: &Entry| match entry.volume.width {
+            0 => entry.backlog() > BACKLOG_BYTES || entry.room() < BACKLOG_BYTES,
+            _ => entry.room() < BACKLOG_BYTES + entry.backlog().min(BACKLOG_BYTES),
+        };
         (allotment, in_use().count() < MAX_IN_USE && in_use().all(is_strained))
     }
 }

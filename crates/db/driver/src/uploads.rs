@@ -4,6 +4,7 @@
 //! only call that the content costs. Otherwise the content gets an *upload*, a row to which the owner adds blocks in
 //! batches. Either way memory does not depend on the content's size.
 
+use crate::batches::Sender;
 use crate::calls::Envelope;
 use crate::driver::Driver;
 use crate::error::{Error, Result};
@@ -33,14 +34,19 @@ const MUCH: f64 = 0.25;
 /// How long uploads that hold much [wait for room](Uploads::waiting_for_room).
 const ROOM_PATIENCE: Duration = Duration::from_secs(45);
 
+/// So many blocks of any content leave at once, to fill the way to the holders' disks.
+const EAGER_BLOCKS: usize = 4;
+/// Where others write too, a block may wait for theirs for this share of the time that it took to make, and this long at most.
+const SLACK_SHARE: u32 = 8;
+const MOST_SLACK: Duration = Duration::from_millis(25);
+
 static WRITERS: AtomicU64 = AtomicU64::new(0);
 
 /// Content that one work partition will link. It is kept from being abandoned until this is dropped.
 pub struct Uploads {
     driver: Driver,
     partition: PartitionId,
-    /// Tells them from others at the [dock](crate::batches).
-    writer: u64,
+    sender: Sender,
     /// Whether the caller links its content within [`NOTE_WITHIN`] or so.
     is_prompt: bool,
     listed: Mutex<Listed>,
@@ -62,11 +68,13 @@ impl Uploads {
     /// For content that is linked as soon as it is saved.
     pub fn new(driver: &Driver, partition: PartitionId) -> Uploads {
         let (listed, begun, saved_bytes, reservation, expected_bytes, toucher) = Default::default();
+        let (writer, patience) = (WRITERS.fetch_add(1, Relaxed), (driver.timeout(), driver.is_hasty()));
+        let sender = Sender { writer, patience, ..Sender::default() };
         let (driver, patient_bytes) = (driver.clone(), None);
         Uploads {
             driver,
             partition,
-            writer: WRITERS.fetch_add(1, Relaxed),
+            sender,
             is_prompt: true,
             listed,
             begun,
@@ -81,6 +89,11 @@ impl Uploads {
     /// Lets any time pass before the link. Each content then costs two more calls.
     pub fn linked_later(self) -> Uploads {
         Uploads { is_prompt: false, ..self }
+    }
+
+    /// Says how long the content has been in the making. A little more time then makes for larger batches.
+    pub fn after_work_of(self, time: Duration) -> Uploads {
+        Uploads { sender: Sender { slack: MOST_SLACK.min(time / SLACK_SHARE), ..self.sender }, ..self }
     }
 
     /// Reserves room for all the content at once, so that the uploads never wait for more while they hold some.
@@ -117,7 +130,9 @@ impl Uploads {
         let stash = &self.driver.stash().filter(|_| !is_long);
         let save = |(number, bytes): (usize, Result<Bytes>)| async move {
             let bytes = bytes?;
-            let saved = self.save(&bytes).await?;
+            let is_last =
+                bytes.len() < BLOCK_BYTES || expected_size == (number as u64 + 1) * BLOCK_BYTES as u64;
+            let saved = self.save(&bytes, number >= EAGER_BLOCKS && !is_last).await?;
             if let Some(stash) = stash {
                 stash.keep(saved.placed.place, bytes);
             }
@@ -179,9 +194,9 @@ impl Uploads {
         lock(&self.reservation).as_ref().map_or(0, |it| it.end.saturating_sub(self.saved_bytes.load(Relaxed)))
     }
 
-    async fn save(&self, bytes: &Bytes) -> Result<Saved> {
-        let saved =
-            self.with_room(|| self.driver.save_block(self.partition, self.writer, bytes.clone())).await?;
+    async fn save(&self, bytes: &Bytes, has_more: bool) -> Result<Saved> {
+        let sender = Sender { has_more, ..self.sender };
+        let saved = self.with_room(|| self.driver.save_block(self.partition, sender, bytes.clone())).await?;
         self.saved_bytes.fetch_add(bytes.len() as u64, Relaxed);
         Ok(saved)
     }

@@ -54,24 +54,32 @@ impl Cut {
         }
     }
 
-    /// That [`span`](Self::span) with its bytes, for a holder.
+    /// That [`span`](Self::span) with all its bytes in one place.
     pub fn block_at(self, part: Part, block: &Bytes) -> Option<BlockAt> {
-        let Span { offset, checksum, .. } = self.span(part)?;
-        Some(BlockAt::new(offset, checksum, self.bytes(part, block)))
+        self.to_send(part, block).map(|it| it.joined())
     }
 
-    fn bytes(self, part: Part, block: &Bytes) -> Bytes {
-        let Some(index) = part.filter(|_| self.width > 1) else { return block.clone() };
-        let (mut piece, mut shares) =
-            (Vec::with_capacity(self.share() + SEAL_BYTES), block.chunks(self.share()));
-        piece.extend_from_slice(shares.nth(usize::from(index % self.width)).unwrap_or_default());
-        piece.resize(self.share(), 0);
-        if index == self.width {
-            shares.for_each(|share| add(&mut piece, share));
-        }
+    /// The same for a request. Only the parity has bytes of its own.
+    pub fn to_send(self, part: Part, block: &Bytes) -> Option<BlockAt> {
+        let Span { offset, checksum, .. } = self.span(part)?;
+        let Some(index) = part.filter(|_| self.width > 1) else {
+            return Some(BlockAt::new(offset, checksum, block.clone()));
+        };
+        let mut shares = block.chunks(self.share());
+        let share = shares.nth(usize::from(index % self.width)).unwrap_or_default();
+        let bytes = if index == self.width {
+            let mut parity = share.to_vec();
+            shares.for_each(|share| add(&mut parity, share));
+            parity.into()
+        } else {
+            block.slice_ref(share)
+        };
+        let mut tail = vec![0; self.share() - bytes.len()];
+        let mut crc = crc32fast::Hasher::new();
+        [&bytes[..], &tail].into_iter().for_each(|it| crc.update(it));
         // Any bytes that are followed by the sum of their CRC and a tag have the CRC of the tag alone.
-        piece.extend((codec::checksum(&piece) ^ self.tag(index)).to_le_bytes());
-        piece.into()
+        tail.extend((crc.finalize() ^ self.tag(index)).to_le_bytes());
+        Some(BlockAt { offset, checksum, bytes, tail })
     }
 
     /// The block, if enough pieces are there and it has its checksum. `pieces` are by index.
@@ -132,6 +140,12 @@ mod tests {
 
     fn cut(bytes: &[u8], width: u8) -> Cut {
         Cut::new(Span { offset: 8192, len: bytes.len() as u32, checksum: content::checksum(bytes) }, width)
+    }
+
+    impl Cut {
+        fn bytes(self, part: Part, block: &Bytes) -> Bytes {
+            self.block_at(part, block).unwrap().bytes
+        }
     }
 
     fn noise(len: usize) -> Bytes {

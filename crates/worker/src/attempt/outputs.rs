@@ -4,6 +4,7 @@
 //! A file of one block is saved in the background, so that a task's many files share their round trips and syncs.
 
 use super::effects::{ROW_BYTES, filled, size_of_path};
+use super::stopwatch::least_of;
 use super::{Attempt, AttemptError, WINDOW, WINDOW_BYTES};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
@@ -177,7 +178,10 @@ impl Attempt {
     /// The first upload will reserve room for so many bytes.
     pub(super) fn begin_outputs(&mut self, bytes: u64) -> &mut Outputs {
         self.draft.outputs.get_or_insert_with(|| {
-            let uploads = Uploads::new(&self.workshop.client, self.partition)
+            let client = &self.workshop.client;
+            let worked = self.stopwatch.map(|it| it.read(client)).or_else(|| self.worked.as_deref().cloned());
+            let uploads = Uploads::new(client, self.partition)
+                .after_work_of(worked.as_ref().map(least_of).unwrap_or_default())
                 .waiting_for_room(WINDOW_BYTES)
                 .expecting(bytes);
             let uploads = Arc::new(if self.writes_while_working { uploads.linked_later() } else { uploads });
