@@ -269,6 +269,14 @@ impl Budget {
         }
     }
 
+    /// Memory that only makes a task faster. It is given at once, and only while half of the budget stays free for the others.
+    pub fn lend(&self, bytes: usize) -> Option<Room> {
+        let Pool { total, free } = &self.main;
+        let is_plenty = free.available_permits() >= total / 2 + bytes;
+        let permit = is_plenty.then(|| free.clone().try_acquire_many_owned(bytes as u32).ok())??;
+        Some(Room { _permit: Some(permit) })
+    }
+
     pub fn note_outage(&self, partition: PartitionId) -> Arc<Outage> {
         let (outage, mut outages) = (Arc::new(Outage { partition, since: Instant::now() }), self.outages());
         outages.retain(|other| other.strong_count() > 0);
@@ -302,6 +310,15 @@ impl Pool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_half_of_the_budget_is_lent() {
+        let budget = Budget::new(100);
+        let lent = Vec::from_iter(std::iter::from_fn(|| budget.lend(20)));
+        assert_eq!(lent.len(), 2);
+        drop(lent);
+        assert!(budget.lend(51).is_none() && budget.lend(50).is_some());
+    }
 
     #[test]
     fn the_cache_keeps_what_is_used_within_its_bound() {

@@ -26,6 +26,9 @@ use tokio::time::Instant;
 
 /// What one listed block adds to a report: its encoding, and two rows.
 const LISTED_BLOCK_BYTES: usize = 48 + 2 * ROW_BYTES;
+/// A long file has so many more blocks on their way, if memory is to spare. Many tasks may be waiting for it, and on a busy
+/// machine it moves one window in the time that a batch takes.
+const FURTHER_BLOCKS: usize = 24;
 /// Others may have filled the holders, so a task is not blamed for that in its first attempt.
 const FREE_ATTEMPTS_AT_FILLING: u32 = 1;
 
@@ -130,7 +133,9 @@ impl Attempt {
         }
         let count = size.div_ceil(BLOCK_BYTES as u64).min(WINDOW as u64) as usize;
         self.make_way(size, WINDOW - count).await?;
-        let transfers = self.transfers();
+        let (transfers, budget) = (self.transfers(), &self.workshop.host.budget);
+        let lent = (size > 2 * WINDOW_BYTES).then(|| budget.lend(FURTHER_BLOCKS * BLOCK_BYTES)).flatten();
+        let window = WINDOW + lent.as_ref().map_or(0, |_| FURTHER_BLOCKS);
         let Outputs { uploads, bytes, .. } = self.outputs();
         // The upload cannot carry an `AttemptError`. It is given a stand-in that stops it, and the cause is kept here.
         let mut cause = None;
@@ -138,7 +143,7 @@ impl Attempt {
             cause = Some(attempt_error);
             io::Error::from(io::ErrorKind::Interrupted).into()
         });
-        let written = transfers.drive(Box::pin(uploads.write(blocks.boxed(), Some(size), WINDOW))).await;
+        let written = transfers.drive(Box::pin(uploads.write(blocks.boxed(), Some(size), window))).await;
         let content = written.map_err(|error| cause.unwrap_or_else(|| self.blame_for(error)))?;
         let listed = if let NewContent::Placed(blocks) = &content { blocks.len() } else { 0 };
         Ok((content, listed * LISTED_BLOCK_BYTES))
