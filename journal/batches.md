@@ -50,6 +50,18 @@ On saturated cores the batches are full anyway, and slack gains nothing.
 
 A chain of 300 tasks with two files each took 3.6 s, and 3.5 s before, with nine syncs a task in both.
 
+**On 24 real machines**, 80,000 tasks of the shape `bytes`, one run each. The hypervisor took 13 to 19% of the cores, so small differences are noise.
+
+| | seconds | packets a task | sent for each byte | a task's ms, p99 |
+| --- | --- | --- | --- | --- |
+| `e2210dd9` | 31.0 | 48.8 | 1.70 | 2,203 |
+| batches and ranks, with the new saves and the freed slots | 30.9 | 35.2 | 1.59 | 2,376 |
+| and the new frames, and the three further steps but for the wider window | 23.3 | 33.5 | 1.57 | 1,455 |
+| the same without slack | 27.6 | 34.1 | 1.56 | 1,724 |
+| with slack, and a window of 40 | 24.5 | 33.1 | 1.58 | 1,293 |
+
+The wider window so showed no gain for the whole job. It stays for the lone file above. Of the 33 packets, 21 are the bytes themselves.
+
 ## What was not the lever
 
 - **The convoys' stall** was not looked for again. The story with the stuttering holder passed with batches at the first try.
