@@ -38,6 +38,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [The beat](beat.md) | Not adopted: gathering from a third of the load saves a sixth of a paced night's store CPU. Lingering workers, naps and threads for peers gained little | rivals |
 | [Gathering](gathering.md) | Under load, calls wait up to 12 ms for their entry, which saves up to a third of a store's CPU. One sync for a commit writes half as much again, and lost. *Replaced by the steady pace* | rivals |
 | [TLS records](tls-records.md) | A record layer of our own saved too little; only a cheaper exchange and cipher stay | measured |
+| [The wire](the-wire.md) | Blocks travel behind their frames, in full segments with one acknowledgement a train, and by a Unix socket to the own holder | measured |
 | [Admission](admission.md) | The store weighs each call before it is logged, and admits a share of its memory at a time | reasoning |
 | [Many jobs](many-jobs.md) | A job costs one small row where it has no tasks, and a task one row whatever its number | reasoning |
 | [Rows and dispatch at size](rows-and-dispatch-at-size.md) | No row grows with a job, congested senders come back gradually, and a dispatch sees a window of queues | measured |
@@ -79,6 +80,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Handles](handles.md) | A design by which names leave the commit. Its first stage is a patch | measured |
 | [Following names](following-names.md) | A task goes where most of its names are | measured |
 | [Planning once](planning-once.md) | A commit need not look up its inputs again | measured |
+| [Strained stores](strained-stores.md) | On many stores a packet costs more than its calls. A loaded leader whose commits are slow logs half as often, and workers' moves gather | measured |
 | [The night's cost](night-cost.md) | A loaded thread's messages all gather, and a worker wakes once for many tasks | measured |
 | [Pacing by delay](pacing-by-delay.md) | Every submitter yields to late stores. A congestion window cost too much | rivals |
 
@@ -86,7 +88,8 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 
 | decision | outcome | rests on |
 | --- | --- | --- |
-| [Locality](locality.md) | A task goes to a machine that has its inputs. Under a backlog that gains little so far | measured |
+| [Locality](locality.md) | A task goes to a machine that has its inputs | measured |
+| [Few partitions, and passing](passing.md) | A heavy job uses few partitions, and a task waits for the full worker that has its inputs | measured |
 | [Steering a job](steering-jobs.md) | Pausing, resuming, a new priority, and retrying after a cancellation | the simulator |
 | [Shares of slot time](shares-of-slot-time.md) | Teams, owners and jobs share the whole cluster by the time that they hold slots | measured |
 | [Realms on workers](realms-on-workers.md) | Each team with a directory has its own folders, cache and keepers | reasoning |
