@@ -18,7 +18,7 @@ const LIMITED: &[(&str, &[&str])] = &[
     ("scheduler", &["requests"]),
     ("sessions", &["leases"]),
     ("spread_directories", &["staying"]),
-    ("tasks", &["reads", "receivers", "trails"]),
+    ("tasks", &["work", "reads", "receivers", "trails"]),
 ];
 
 static CATALOG: LazyLock<Vec<Table>> = LazyLock::new(|| OS.catalog());
