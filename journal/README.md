@@ -165,6 +165,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Stripes](stripes.md) | One whole copy and a parity stripe | a model and the simulator |
 | [Crowds](crowds.md) | A file that all machines read is passed on by up to 256 holders | measured |
 | [Busy holders](busy-holders.md) | A writer's patience follows what all holders but the last take | measured |
+| [Slow machines](slow-machines.md) | Partition 0 compares the machines' rates, and a slow one gives up its work | measured |
 | [Batches](batches.md) | The blocks of many files share a request and a sync | measured |
 | [Ranks](ranks.md) | Zones take turns on the ring, so that all holders get as many pieces | measured |
 | [The bad night](bad-night.md) | One script for one machine or many, and what its first runs showed | measured |

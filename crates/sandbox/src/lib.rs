@@ -18,11 +18,13 @@
 //! - `reaper` does the duties of a keeper that is killed or stopped, and `warden` ends its program if the worker cannot.
 //! - `remains` kills the processes that a program has left behind, and `litter` removes its files.
 //! - `machine` finds the memory and the GPUs that there are, and `cgroups` the cgroup that the worker may divide.
+//! - `examination` tries whether the machine can still run programs.
 //! - `secrets` finds the files that programs must not read, and `places` keeps the files of different teams apart.
 
 mod cache;
 mod cgroups;
 mod covered;
+mod examination;
 mod executables;
 mod files;
 mod keeper;

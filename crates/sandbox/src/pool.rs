@@ -223,6 +223,10 @@ impl Sandboxes for Keepers {
         crate::executables::identify(command, &self.0.environment).await
     }
 
+    async fn examine(&self) -> Result<(), String> {
+        crate::examination::examine(self.0.settings.scratch.clone()).await
+    }
+
     fn uptime(&self) -> Duration {
         timer::uptime()
     }

@@ -1,6 +1,7 @@
 //! What the workers of one process share: settings, memory, and what is known about leaders.
 
 use crate::Worker;
+use crate::checkups::Checkups;
 use crate::interpreters::{Interpreters, Python};
 use crate::memory::{Budget, Cache};
 use crate::outfit::{Gpus, Outfit};
@@ -9,13 +10,16 @@ use crate::sandbox::Sandboxes;
 use crate::transfers::Transfers;
 use crate::turns::Turns;
 use crate::unsaved::Unsaved;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::Client;
+use tablestack_client::task::Owned;
 use tablestack_protocol::resources::Needs;
 use tablestack_protocol::{JobId, LeaseId, Name, PartitionId, SessionId, TaskNumber};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 const CACHE_BY_PREFETCH: usize = 4;
 
@@ -107,8 +111,12 @@ pub struct Host {
     pub(crate) quarantine: tokio::sync::RwLock<()>,
     pub(crate) interpreters: Option<Interpreters>,
     pub(crate) programs: Turns,
+    pub(crate) checkups: Checkups,
     /// Keeps the first workers of all processes from starting at the same partition.
     offset: usize,
+    /// It changes each time that the machine is found to be slow.
+    slowness: watch::Receiver<()>,
+    _rates: Owned,
 }
 
 impl Host {
@@ -116,13 +124,17 @@ impl Host {
         let (cache, budget) = (Cache::new(settings.cache_bytes), Budget::new(settings.buffer_bytes));
         client.use_stash(Arc::new(cache.clone()));
         let offset = client.random() as u32 as usize;
+        let ((is_slow, slowness), watcher) = (watch::channel(()), client.clone());
         Arc::new(Host {
+            slowness,
+            _rates: Owned::spawn(async move { watcher.watch_rates(|| is_slow.send_replace(())).await }),
             interpreters: settings
                 .python
                 .clone()
                 .map(|python| Interpreters::new(python, settings.cache_bytes, settings.buffer_bytes)),
             programs: Turns::new(settings.programs.unwrap_or(NonZeroU32::MAX)),
             prefetching: Arc::new(Semaphore::new(settings.cache_bytes / CACHE_BY_PREFETCH)),
+            checkups: Checkups::new(settings.sandboxes.clone()),
             quarantine: Default::default(),
             unsaved: Unsaved::default(),
             client,
@@ -136,6 +148,14 @@ impl Host {
     /// The clock by which programs are ended. Without sandboxes no program runs, and this is always zero.
     pub(crate) fn uptime(&self) -> Duration {
         self.settings.sandboxes.as_ref().map_or(Duration::ZERO, |sandboxes| sandboxes.uptime())
+    }
+
+    /// Has an item for each time that the machine is found to be slow.
+    pub(crate) fn slowness(&self) -> BoxStream<'static, ()> {
+        let next = |mut slowness: watch::Receiver<()>| async move {
+            Some((slowness.changed().await.ok()?, slowness))
+        };
+        stream::unfold(self.slowness.clone(), next).fuse().boxed()
     }
 
     /// This process's worker number `index`. It does nothing until it is [run](Worker::run).

@@ -10,6 +10,7 @@
 //! - [`sandbox`] is what real programs need of the machine, and `interpreters` keeps Python warm there.
 //! - [`outside`] is how it reaches S3 and shared disks.
 //! - `watchdogs` ends programs whose leases may have ended, also while the worker is paused.
+//! - `checkups` finds out whether the machine can still run programs.
 //! - `transfers` moves large files on other threads.
 //! - `turns` queues tasks in a process that runs fewer at a time than it has slots.
 //! - `unsaved` bounds the tasks that save their outputs without slots.
@@ -17,6 +18,7 @@
 //! The simulator runs this code as it is, under the same rules as the client library.
 
 mod attempt;
+mod checkups;
 mod exchanges;
 mod host;
 mod interpreters;

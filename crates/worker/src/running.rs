@@ -139,6 +139,10 @@ impl Task for Running {
         }
     }
 
+    fn is_saving(&self) -> bool {
+        self.programs.as_deref().is_some_and(|it| it.standing.saves.load(Ordering::Relaxed))
+    }
+
     fn hold(&mut self) {
         self.set_held(true);
         self.observed.iter().filter(|it| it.0.hears_of_holds()).for_each(|it| it.0.stopped(&it.1));

@@ -67,6 +67,10 @@ pub trait Sandboxes: Send + Sync {
     async fn identify(&self, _: &Command) -> Option<[u8; 32]> {
         None
     }
+    /// Tries what every program needs of the machine, and says what is lacking. It hangs if the scratch disk does.
+    async fn examine(&self) -> Result<(), String> {
+        Ok(())
+    }
     /// The time since the machine started. Unlike the monotonic clock, it goes on while the machine is suspended.
     fn uptime(&self) -> Duration;
 }

@@ -23,6 +23,8 @@ pub struct Turns {
 /// What a ledger sees of one task's wait.
 #[derive(Default)]
 pub struct Standing {
+    /// Its work is over, and has left bytes for holders.
+    pub saves: AtomicBool,
     pub waits: AtomicBool,
     pub stays: AtomicBool,
     /// Set if it is to be returned all the same: its job is paused, or another worker is idle.

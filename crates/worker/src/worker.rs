@@ -11,8 +11,9 @@ use crate::piece::{self, Piece};
 use crate::running::Running;
 use crate::scout::scout;
 use crate::sleepers::Sleepers;
-use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -43,6 +44,7 @@ pub struct Worker {
     pushes: mpsc::Receiver<Push>,
     reports: mpsc::Receiver<(SessionId, Piece)>,
     vacancies: mpsc::UnboundedReceiver<(SessionId, LeaseId)>,
+    slowness: BoxStream<'static, ()>,
     prefetches: JoinSet<()>,
     sleepers: Sleepers,
     /// The uptime at which the watchdogs of idle interpreters are next moved.
@@ -63,6 +65,7 @@ enum Event {
     /// A renewal that was sent at this time has been answered.
     Renewed(SessionId, Instant),
     FoundRefuge(PartitionId),
+    FoundSlow,
     Alarm,
 }
 
@@ -83,6 +86,7 @@ impl Worker {
             slots: host.settings.slots,
             equipment: Equipment { machine: client.machine(), ..outfit.equipment },
         };
+        let slowness = host.slowness();
         let workshop = Workshop {
             host,
             client: client.with_timeout(TASK_PATIENCE),
@@ -100,6 +104,7 @@ impl Worker {
             pushes,
             reports,
             vacancies,
+            slowness,
             prefetches: JoinSet::new(),
             sleepers: Sleepers::default(),
             next_idle_renewal: Duration::ZERO,
@@ -192,6 +197,9 @@ impl Worker {
             self.scout = None;
             return Poll::Ready(Event::FoundRefuge(partition));
         }
+        if let Poll::Ready(Some(())) = self.slowness.poll_next_unpin(context) {
+            return Poll::Ready(Event::FoundSlow);
+        }
         alarm.poll(context).map(|()| Event::Alarm)
     }
 
@@ -211,6 +219,7 @@ impl Worker {
             Event::Answered(session, Err(error)) => self.on_refusal(session, error, now),
             Event::Renewed(session, sent_at) => self.ledger.renewed(session, sent_at, now),
             Event::FoundRefuge(partition) => self.ledger.found_refuge(partition, now),
+            Event::FoundSlow => self.ledger.on_slowness(now),
             Event::Alarm => {}
         }
     }

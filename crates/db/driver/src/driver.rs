@@ -185,6 +185,10 @@ impl Driver {
         self.shared.network.machine()
     }
 
+    pub(crate) fn carried_bytes(&self) -> Vec<u64> {
+        self.shared.network.carried_bytes()
+    }
+
     pub(crate) fn is_local(&self, site: &Site) -> bool {
         !site.machine.is_empty() && site.machine == self.machine()
     }

@@ -3,13 +3,15 @@
 //! Stored bytes are immutable and checksummed, so any source may serve them. The client asks one, and also asks the
 //! next as soon as the first refuses or is slow. These are hedged requests (Dean and Barroso, "The Tail at Scale",
 //! 2013). But a request whose [line](crate::line) moves is not given up, and seldom hedged: if the client's own link is
-//! what is slow, asking twice only makes it slower.
+//! what is slow, asking twice only makes it slower. It is hedged if its source [lags](crate::traffic) behind others, or on a
+//! [detour](crate::detours).
 
 use crate::backoff::transfer_time;
 use crate::directory::Route;
 use crate::driver::Driver;
 use crate::line::{Line, Place};
 use crate::link::{Broken, Link};
+use crate::traffic::{IsRemote, Traffic};
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -19,7 +21,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use tablestack_wire::frames::Ask;
 use tablestack_wire::procedure::Answer;
-use tablestack_wire::{Refusal, Stamp};
+use tablestack_wire::rates::Direction;
+use tablestack_wire::{Name, Refusal, Stamp};
 use tokio::time::{Instant, timeout, timeout_at};
 
 /// How long one source is given before the next is asked too, beyond the time for the transfer.
@@ -46,6 +49,11 @@ pub(crate) trait Wanted: Sync {
     /// Keeps the next request from starting with a source that is dead, paused or slow.
     fn note_trouble(&self, source: Self::Source);
 
+    /// Whether the bytes can be had from others than the sources that are asked.
+    fn has_alternative(&self) -> bool {
+        false
+    }
+
     /// A source that has become known since the others were asked.
     fn newcomer(&self, _asked: &[Self::Source]) -> Option<Self::Source> {
         None
@@ -56,6 +64,21 @@ pub(crate) trait Wanted: Sync {
 struct Asked {
     line: Arc<Line>,
     place: Place,
+    address: Name,
+    since: Instant,
+}
+
+/// A request's entry in the [traffic](crate::traffic), which ends when this is dropped.
+struct Counted<'a> {
+    driver: &'a Driver,
+    id: u64,
+    has_succeeded: bool,
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.driver.directory().sites.traffic.end(self.id, self.has_succeeded);
+    }
 }
 
 impl Asked {
@@ -90,6 +113,16 @@ impl Driver {
     /// How long a holder may stand still without suspicion, if another has just `taken` so long.
     pub(crate) fn patience(&self, taken: Duration) -> Duration {
         (2 * self.directory().sites.usual().max(taken)).min(self.timeout())
+    }
+
+    pub(crate) fn with_traffic<T>(&self, look: impl FnOnce(&mut Traffic, IsRemote) -> T) -> T {
+        let machine = self.machine();
+        self.directory().sites.with_traffic(&machine, look)
+    }
+
+    /// See [`Traffic::lags`].
+    pub(crate) fn lags(&self, direction: Direction, address: &Name, since: Instant) -> bool {
+        self.with_traffic(|traffic, is_remote| traffic.lags(direction, address, since, is_remote))
     }
 
     fn head_start(&self, route: &Route, bytes: usize) -> Duration {
@@ -127,19 +160,22 @@ impl Driver {
                 };
                 head_start = self.head_start(&route, wanted.size());
                 let link = self.link(&route);
-                awaited.insert(source, Asked { line: link.line.clone(), place: link.line.end() });
+                let (line, address) = (link.line.clone(), route.address.clone());
+                awaited.insert(source, Asked { place: line.end(), line, address, since: Instant::now() });
                 let answer = self.await_bytes(wanted, route, link, ask);
                 answers.push(answer.map(move |answer| (source, answer)));
             }
             let mut next = timeout(head_start, answers.next()).await;
             while next.is_err() && awaited.values().any(|it| it.has_moved_within(head_start)) {
                 misses.moved_at = Some(Instant::now());
-                if turn < sources.len()
-                    && awaited.values().all(|it| it.line.is_slow())
-                    && self.detours().begin()
-                {
-                    detour_at = Some(Instant::now());
-                    break;
+                if turn < sources.len() || wanted.has_alternative() {
+                    if awaited.values().all(|it| self.lags(Direction::Receiving, &it.address, it.since)) {
+                        break;
+                    }
+                    if awaited.values().all(|it| it.line.is_slow()) && self.detours().begin() {
+                        detour_at = (turn < sources.len()).then(Instant::now);
+                        break;
+                    }
                 }
                 next = timeout(RECHECK, answers.next()).await;
             }
@@ -200,6 +236,25 @@ impl Driver {
 
     /// Sends a request that takes `bytes` of its link's window. It waits until the line has stood still for `patience`.
     pub(crate) async fn ask_while_moving(
+        &self,
+        route: &Route,
+        link: &Arc<Link>,
+        ask: Ask,
+        bytes: usize,
+        patience: Duration,
+    ) -> Result<Answer, Unanswered> {
+        let is_read = matches!(ask, Ask::Get { .. } | Ask::Fetch { .. });
+        let direction = if is_read { Direction::Receiving } else { Direction::Sending };
+        let mut counted = (bytes > 0).then(|| {
+            let id = self.directory().sites.traffic.begin(direction, route.address.clone(), bytes);
+            Counted { driver: self, id, has_succeeded: false }
+        });
+        let answer = self.await_while_moving(route, link, ask, bytes, patience).await;
+        counted.iter_mut().for_each(|it| it.has_succeeded = matches!(answer, Ok(Ok(_))));
+        answer
+    }
+
+    async fn await_while_moving(
         &self,
         route: &Route,
         link: &Arc<Link>,

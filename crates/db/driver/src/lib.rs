@@ -21,6 +21,7 @@ mod epoch;
 mod sightings;
 mod sites;
 mod stash;
+mod traffic;
 mod vacancies;
 
 mod wallet;
@@ -52,6 +53,7 @@ mod calls;
 
 pub mod gather;
 mod hedge;
+mod rates;
 
 mod sources;
 

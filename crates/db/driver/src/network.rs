@@ -35,6 +35,11 @@ pub trait Network: Send + Sync + 'static {
         Name::default()
     }
 
+    /// Counters of the bytes that have left and reached the client's machine, for each of its links to others.
+    fn carried_bytes(&self) -> Vec<u64> {
+        Vec::new()
+    }
+
     /// The epoch that a new client shares with the others of its process and its cluster.
     fn epoch(&self) -> SharedEpoch {
         SharedEpoch::default()

@@ -23,6 +23,7 @@ use std::time::Duration;
 use tablestack_wire::frames::{Ask, BlockAt};
 use tablestack_wire::limits::{BLOCK_ALIGNMENT, BLOCK_BYTES};
 use tablestack_wire::planted::Bug;
+use tablestack_wire::rates::Direction;
 use tablestack_wire::stripes::{Cut, with_parts};
 use tablestack_wire::volumes::{Place, Placed, Site, Span, VolumeId};
 use tablestack_wire::{HolderId, PartitionId, Refusal, content};
@@ -184,13 +185,20 @@ impl Driver {
                     return Err(Failure { is_final: failure.is_final && answered_at.is_none(), ..failure });
                 }
                 Err(_) => {
-                    let stands_still = |site: &Site| {
+                    let still_for = |site: &Site| {
                         self.moved_at(&Route::to_holder(site)).unwrap_or(started).max(started).elapsed()
-                            >= LAG
                     };
                     // A store that only this client is cut from is reached by a tunnel, on the word of other stores.
-                    if awaited.iter().any(|it| it.site.holder.store().is_some() && stands_still(it.site)) {
+                    if awaited.iter().any(|it| it.site.holder.store().is_some() && still_for(it.site) >= LAG)
+                    {
                         self.survey(volume.id.owner);
+                    }
+                    if let [sole] = &volume.holders[..]
+                        && volume.needed.is_empty()
+                        && still_for(sole) >= LAG_OF_LAST_RESORT.max(self.patience(Duration::ZERO))
+                    {
+                        let error = out_of_reach(volume, format!("{} is slow or silent", sole.address));
+                        return Err(Failure { have_lagged: true, ..Failure::new(vec![sole.holder], error) });
                     }
                     let Some(since) = answered_at else { continue };
                     let moves = awaited.iter().filter_map(|it| self.moved_at(&Route::to_holder(it.site)));
@@ -222,6 +230,15 @@ impl Driver {
         let (line, took) = (|site: &Site| self.line(&Route::to_holder(site)), since - started);
         let is_crowded = volume.holders.iter().filter_map(line).any(|it| it.is_crowded());
         let were_links_full = self.directory().sites.note_links(is_crowded);
+        // On full links the other holders are late too, so one that lags behind them all needs no allowance for that.
+        let is_as_large = |it: &&Share| it.bytes() * SLOWER as usize >= share.bytes();
+        if !is_needed
+            && answered.iter().any(|it| is_as_large(it) && !self.is_local(it.site))
+            && since.elapsed() >= (if is_local { 4 * lag } else { 2 * lag }).max(self.patience(took) / 2)
+            && self.lags(Direction::Sending, &site.address, started)
+        {
+            return true;
+        }
         let lag = match lag.max(self.patience(took)) {
             lag if volume.last_resorts.contains(&site.holder) || is_needed && were_links_full => {
                 lag.max(LAG_OF_LAST_RESORT)
@@ -237,8 +254,7 @@ impl Driver {
         }
         // The way to the writer's own machine has no queue, and so is no measure for the others.
         // Nor is a holder whose share was far smaller.
-        let is_measure =
-            |it: &&Share| self.is_local(it.site) == is_local && it.bytes() * SLOWER as usize >= share.bytes();
+        let is_measure = |it: &&Share| self.is_local(it.site) == is_local && is_as_large(it);
         if is_needed || !answered.iter().any(is_measure) || since.elapsed() < lag + took * (SLOWER - 1) {
             return false;
         }

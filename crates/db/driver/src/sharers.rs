@@ -4,7 +4,7 @@
 //! from its [sharers](GetSharers), block n from the nth of them. So the content's own holders send it about once, and every
 //! sharer sends about as much as its machine receives. This is a broadcast by scatter and all-gather (Barnett et al., 1994).
 //!
-//! A block that a sharer does not give promptly is read in the usual way.
+//! A block that a sharer does not give promptly is read in the usual way, and that sharer loses its next turns.
 
 use crate::directory::Route;
 use crate::driver::Driver;
@@ -70,7 +70,7 @@ impl Sharers {
         let shared = Shared { driver, sharer, place: sources.place(), block, trouble: Notify::new() };
         tokio::select! {
             biased;
-            read = driver.ask_in_turn(&shared, vec![()]) => read.ok(),
+            read = driver.ask_in_turn(&shared, vec![()]) => read.inspect_err(|_| shared.note_trouble(())).ok(),
             () = shared.trouble.notified() => None,
         }
     }
@@ -95,6 +95,10 @@ impl Wanted for Shared<'_> {
 
     fn verified(&self, answer: Bytes) -> Option<Bytes> {
         (answer.len() == self.size() && has_checksum(&answer, self.place.span.checksum)).then_some(answer)
+    }
+
+    fn has_alternative(&self) -> bool {
+        true
     }
 
     fn note_trouble(&self, (): ()) {

@@ -4,6 +4,7 @@
 
 use crate::sightings::STALE;
 use crate::stash::Stash;
+use crate::traffic::{IsRemote, Traffic};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -33,6 +34,7 @@ pub(crate) struct Sites {
     usual: Option<(Duration, Instant)>,
     /// When a writer last found a link to a holder full.
     links_full_at: Option<Instant>,
+    pub traffic: Traffic,
     pub stash: Option<Arc<dyn Stash>>,
     /// The latest blocks of which a holder has said that many read them, each by its volume's owner and serial, and its offset.
     crowded: VecDeque<(PartitionId, u64, u32)>,
@@ -60,6 +62,13 @@ impl Sites {
             }
             self.known.insert(site.holder, site.clone());
         }
+    }
+
+    /// Looks at the traffic of a process on this `machine`.
+    pub fn with_traffic<T>(&mut self, machine: &str, look: impl FnOnce(&mut Traffic, IsRemote) -> T) -> T {
+        let local = self.known.values().filter(|site| !machine.is_empty() && site.machine == machine);
+        let local = Vec::from_iter(local.map(|site| &site.address));
+        look(&mut self.traffic, &|address| !local.contains(&address))
     }
 
     pub fn get(&self, holder: HolderId) -> Option<&Site> {
@@ -139,6 +148,12 @@ impl Sites {
     /// Since when a holder that is shunned is taken for down.
     pub fn down_since(&self, holder: HolderId) -> Option<Instant> {
         self.shunned.get(&holder).filter(|_| self.is_shunned(holder))?.down_since
+    }
+
+    /// The holders that have been shunned as slow `since`, and not for the first time.
+    pub fn relapsed(&self, since: Instant) -> Vec<HolderId> {
+        let has_relapsed = |it: &Shun| it.since > since && it.length > FIRST_SHUN && it.down_since.is_none();
+        self.shunned.iter().filter(|(_, shun)| has_relapsed(shun)).map(|(&holder, _)| holder).collect()
     }
 
     /// Whether it was taken for down in a shun that may have just ended.

@@ -40,6 +40,8 @@ struct Block<'a> {
     sites: Vec<Site>,
     /// Whether the owner also names a holder whose address it does not know yet.
     has_unknown_holder: bool,
+    /// Whether other parts may give the block.
+    has_alternative: bool,
     /// It is told of each holder in trouble. All the parts of a block share it.
     trouble: Arc<Notify>,
 }
@@ -55,7 +57,8 @@ fn deniers(misses: &[Missed], part: Part) -> &[HolderId] {
 
 impl<'a> Sources<'a> {
     pub fn hinted(driver: &'a Driver, place: Place, sites: Vec<Site>) -> Sources<'a> {
-        let whole = Block { driver, place, sites, has_unknown_holder: false, trouble: Arc::default() };
+        let (has_alternative, trouble) = (sites.len() == 1, Arc::default());
+        let whole = Block { driver, place, sites, has_unknown_holder: false, has_alternative, trouble };
         Sources { cut: Cut::new(place.span, 0), parts: [(None, whole)].into(), is_lost: false }
     }
 
@@ -71,7 +74,8 @@ impl<'a> Sources<'a> {
                 Vec::from_iter(located.sites.iter().filter(|it| holders.contains(&it.holder)).cloned());
             let place = Place { volume: place.volume.file(part), span: cut.span(part)? };
             let has_unknown_holder = sites.len() < holders.len();
-            Some((part, Block { driver, place, sites, has_unknown_holder, trouble: trouble.clone() }))
+            let (has_alternative, trouble) = (cut.width() > 0, trouble.clone());
+            Some((part, Block { driver, place, sites, has_unknown_holder, has_alternative, trouble }))
         };
         Sources { cut, parts: cut.parts().filter_map(block).collect(), is_lost }
     }
@@ -245,6 +249,10 @@ impl Wanted for Block<'_> {
         (answer.len() == self.size() && has_checksum(&answer, self.place.span.checksum)).then_some(answer)
     }
 
+    fn has_alternative(&self) -> bool {
+        self.has_alternative
+    }
+
     fn note_trouble(&self, holder: HolderId) {
         self.driver.directory().sites.doubt(holder);
         self.trouble.notify_one();
@@ -369,6 +377,7 @@ impl Driver {
             place,
             sites: vec![site.clone()],
             has_unknown_holder: false,
+            has_alternative: false,
             trouble: Arc::default(),
         }
     }

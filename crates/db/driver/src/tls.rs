@@ -37,6 +37,15 @@ impl Network for Connector {
         NAME.clone()
     }
 
+    fn carried_bytes(&self) -> Vec<u64> {
+        // After a device's name come eight figures for what it has received, and eight for what it has sent. Bytes are first.
+        let table = std::fs::read_to_string("/proc/self/net/dev").unwrap_or_default();
+        let devices =
+            table.lines().filter_map(|line| line.split_once(':')).filter(|(name, _)| name.trim() != "lo");
+        let counters = devices.flat_map(|(_, figures)| figures.split_whitespace().step_by(8));
+        counters.filter_map(|bytes| bytes.parse().ok()).collect()
+    }
+
     fn epoch(&self) -> SharedEpoch {
         static BY_CLUSTER: Mutex<BTreeMap<String, SharedEpoch>> = Mutex::new(BTreeMap::new());
         lock(&BY_CLUSTER).entry(self.cluster().into()).or_default().clone()

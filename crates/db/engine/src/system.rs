@@ -5,6 +5,7 @@ use crate::content::Storage;
 use crate::dedup::Dedup;
 use crate::events::Events;
 use crate::holders::Holders;
+use crate::holders::machines::Machines;
 use crate::repair::Repair;
 use crate::streams::Streams;
 use crate::volumes::tending::Policy;
@@ -63,6 +64,9 @@ pub struct System {
     #[tables]
     #[since(12)]
     pub backups: Backups,
+    #[tables]
+    #[since(15)]
+    pub(crate) machines: Machines,
 }
 
 impl System {

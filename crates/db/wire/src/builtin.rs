@@ -17,6 +17,7 @@ use crate::holders::{
 use crate::limits::{HOLDER_NAME, REVIEW_FILES, VOLUME_LIST};
 use crate::membership::TendMap;
 use crate::procedure::{Answer, Call, CallId, Read, ServiceId};
+use crate::rates::TellRates;
 use crate::streams::{Deliver, Trim};
 use crate::tickets::{Gives, Reach, Reaches, Subject};
 use crate::volumes::{
@@ -60,6 +61,7 @@ procedures! {
     23: GetProtection -> Protection, needs Read to "look at the holders";
     24: SetHolderState -> (), needs Administer to "change the holders";
     30: ReserveRoom -> u64, needs Write to "upload data";
+    31: TellRates -> bool, needs Work to "run tasks";
     40: PinBytes -> Pinned, needs Administer to "take a backup";
     41: UnpinBytes -> (), needs Administer to "take a backup";
     42: OpenBackupEpoch -> Epoch, needs Administer to "take a backup";
@@ -191,6 +193,15 @@ impl Call for Heartbeat {
         let names = [&self.name, &self.address, &self.zone, &self.machine];
         names.iter().try_for_each(|name| HOLDER_NAME.check(name.len()))?;
         Ok(Tally::default())
+    }
+}
+
+impl Call for TellRates {
+    const IDEMPOTENT: bool = true;
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        VOLUME_LIST.with_max(TellRates::MOST_LAGGARDS).check(self.laggards.len())?;
+        HOLDER_NAME.check(self.machine.len()).map(|()| Tally::default())
     }
 }
 

@@ -653,6 +653,10 @@ impl Alert {
     /// The kinds for a separate holder whose copies cannot be counted on for now.
     pub const HOLDER_SILENT: &str = "holder_silent";
     pub const HOLDER_CHECKING: &str = "holder_checking";
+    /// The kind for a machine that moves blocks far more slowly than the others.
+    pub const MACHINE_SLOW: &str = "machine_slow";
+    /// The kind for a holder that several writers have had to leave out.
+    pub const HOLDER_SLOW: &str = "holder_slow";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -123,6 +123,9 @@ pub struct Holder {
     /// Its number within its zone, from 1, by which stripes choose their holders. It is 0 if it has none.
     #[serde(with = "Since::<15>")]
     pub rank: u32,
+    /// Whether its machine is far slower than the others. It then gets a new volume only if that would be less safe without it.
+    #[serde(with = "Since::<15>")]
+    pub is_slow: bool,
 }
 
 /// Reads a page of the table of holders, on any partition. An empty page is the last.

@@ -10,7 +10,7 @@
 //! - [`codec`] encodes values, [`streams`] carries them between partitions, [`repair`] names the phases of an unsafe
 //!   recovery, and [`cluster`] is the map.
 //! - [`refusal`] says why a request is refused, and [`limits`] when.
-//! - [`content`], [`volumes`], [`holders`], [`backup`], [`membership`], [`placement`], [`tickets`], [`audit`] and [`procedure`] are what requests are made of.
+//! - [`content`], [`volumes`], [`holders`], [`rates`], [`backup`], [`membership`], [`placement`], [`tickets`], [`audit`] and [`procedure`] are what requests are made of.
 //! - [`cost`] weighs a request, [`builtin`] has the database's own procedures, and [`frames`] carries them all.
 
 pub mod audit;
@@ -35,6 +35,7 @@ pub mod placement;
 pub mod planted;
 pub mod procedure;
 pub mod quorums;
+pub mod rates;
 pub mod refusal;
 pub mod repair;
 mod resizing;

@@ -160,7 +160,7 @@ pub struct Unanswered {
     pub partition: PartitionId,
     /// Whether it was asked for bytes. A partition without a majority has no rows to give, but may still give those.
     pub for_bytes: bool,
-    /// Whether a store said that it should have the bytes and lacks them. Then the worker's own links are not to blame.
+    /// Whether no holder gave the bytes, or a store said that it should have them and lacks them.
     pub is_stranded: bool,
 }
 
@@ -174,6 +174,9 @@ pub enum Blame {
     Worker,
     /// The task was killed for passing its memory.
     Memory,
+    /// From format 15 on. The worker could not reach the holders. This counts as [`Outcome::Abandoned`], but another node
+    /// gets the next attempt.
+    Reach,
 }
 
 impl Outcome {
@@ -283,6 +286,9 @@ pub struct Assignment {
     /// If a restore has set its job back: the dates of the backup and of the restore.
     #[serde(with = "Since::<15>")]
     pub undone: Option<Box<(Time, Time)>>,
+    /// See [`Terms::runs_once`](crate::tasks::Terms::runs_once).
+    #[serde(with = "Since::<15>")]
+    pub runs_once: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -52,6 +52,6 @@ pub use path::Path;
 pub use tablestack_wire::{
     Clock, Epoch, FORMAT_VERSION, Format, HolderId, Limit, Misuse, Name, NodeId, PartitionId, Refusal, Since,
     Stamp, Time, UploadId, audit, backup, builtin, cluster, codec, content, cost, ensure, excuses, frames,
-    histogram, holders, membership, placement, procedure, refusal, refusals, repair, roles, shared, streams,
-    teams, tickets, volumes,
+    histogram, holders, membership, placement, procedure, rates, refusal, refusals, repair, roles, shared,
+    streams, teams, tickets, volumes,
 };

@@ -69,9 +69,12 @@ impl PartMut<'_> {
         if self.health.is_set_aside(worker) {
             self.reinstate(txn, worker);
         }
-        for failure in task.history.iter().flat_map(|history| &history.failed.on_nodes) {
+        let failures = task.history.as_ref().map_or(&[][..], |history| &history.failed.on_nodes);
+        for failure in failures {
             let is_news = |row: &Standing| row.verdict.set_aside.is_none() && row.verdict.at < failure.at;
-            if self.health.rows.get(&failure.worker).is_none_or(is_news) && self.convicts(failure, worker) {
+            if self.health.rows.get(&failure.worker).is_none_or(is_news)
+                && self.convicts(failure, failures.len() == 1, worker)
+            {
                 let why = format!("it fails what other workers finish: {}", failure.error);
                 self.set_aside(txn, failure.worker, why.into(), false);
             }
@@ -79,7 +82,7 @@ impl PartMut<'_> {
     }
 
     /// Whether a failure was its worker's fault, now that the `finisher` has done the same task.
-    fn convicts(&self, failure: &Failure, finisher: WorkerId) -> bool {
+    fn convicts(&self, failure: &Failure, is_alone: bool, finisher: WorkerId) -> bool {
         if self.workers.get(&finisher).is_none_or(|finisher| finisher.node == failure.node) {
             return false;
         }
@@ -91,6 +94,8 @@ impl PartMut<'_> {
         let in_a_row = ended.map(|task| has_failed(task).then_some(1)).sum::<Option<usize>>();
         match failure.blame {
             Blame::Unclear => in_a_row.is_some(),
+            // If several nodes could not reach the holders, those were probably down.
+            Blame::Reach => in_a_row.is_some() && is_alone,
             // Some jobs' tasks all fail once, wherever they run.
             Blame::Memory | Blame::Task => in_a_row == Some(FAILURES_IN_A_ROW) && self.has_passed_at_once,
             Blame::Worker => false,

@@ -32,6 +32,7 @@ use tablestack_protocol::logs::{ReadLog, SaveLog};
 use tablestack_protocol::mail::{ConsumeMail, ReadMail, Receive, RemoveMailbox, SendMail, Step};
 use tablestack_protocol::membership::TendMap;
 use tablestack_protocol::procedure::{CallId, Invocation, Opened, Procedure};
+use tablestack_protocol::rates::TellRates;
 use tablestack_protocol::remnants::GivePaths;
 use tablestack_protocol::sections::ReadSection;
 use tablestack_protocol::steering::{AwaitSteering, HoldTask, JoinTeam, NoteBytes, SetTeam, SteerJob};
@@ -79,7 +80,7 @@ any_of!(Call:
     HoldUnsureSaves, TouchJob, SetLocks, DateDirectory, SaveLog, CancelTask, OpenVolume, TouchVolumes,
     Heartbeat, ReportHoldings, SetHolderState,
     PinBytes, UnpinBytes, OpenBackupEpoch, CloseForRestore, PlanRestore, CommitRestore, ReserveRoom,
-    RaiseFormat, GivePaths,
+    TellRates, RaiseFormat, GivePaths,
     ConsumeMail, OpenOrResumeJob, RelayPins, CloseRelay, SetReplicas,
     SteerJob, SetTeam, JoinTeam, HoldTask, NoteEvents, NoteBytes
 );

@@ -10,6 +10,7 @@ mod needs;
 mod pretence;
 mod reassignment;
 mod shares;
+mod sickness;
 mod slots;
 mod stripes;
 mod uploads;

@@ -40,7 +40,7 @@ use std::fmt::Display;
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use stopwatch::{Reading, Stopwatch, least_of};
 use tablestack_client::{Client, Error};
@@ -78,6 +78,18 @@ pub struct Workshop {
     pub has_separate_holders: AtomicBool,
 }
 
+impl Workshop {
+    /// Returns once nothing is left of the programs that an attempt has dropped. One that waits for a hung disk cannot go,
+    /// but it has been killed, and so does nothing more.
+    async fn await_end(&self, session: SessionId, lease_id: LeaseId) {
+        tokio::select! {
+            biased;
+            () = self.watchdogs.await_end(session, lease_id) => {}
+            () = self.host.checkups.hang() => {}
+        }
+    }
+}
+
 /// The programs of one attempt, for whoever stops that attempt.
 #[derive(Clone)]
 pub struct Programs {
@@ -95,7 +107,7 @@ impl Programs {
 
     /// Reports `ending` once nothing is left of the programs. The attempt must have dropped them.
     pub async fn report_when_gone(self, ending: Piece) {
-        self.workshop.watchdogs.await_end(self.session, self.lease_id).await;
+        self.workshop.await_end(self.session, self.lease_id).await;
         self.log.save_rest().await;
         let _ = self.workshop.reporter.send((self.session, ending)).await;
     }
@@ -246,6 +258,7 @@ impl Attempt {
     /// Notes that its work is over, and has left so many bytes for holders.
     pub fn begin_saving(&mut self, bytes: u64) {
         self.saving = (bytes > 0).then(|| Box::new(self.workshop.host.unsaved.begin(bytes)));
+        self.standing.iter().for_each(|standing| standing.saves.store(bytes > 0, Ordering::Relaxed));
     }
 
     /// Whether its report must wait for holders.
@@ -305,6 +318,10 @@ impl Attempt {
     /// Puts a program under this attempt's lease, until it is [released](Attempt::release_program).
     pub fn watch_program(&self, watchdog: Arc<dyn Watchdog>) -> Result<(), SandboxError> {
         self.workshop.watchdogs.watch(self.session_proof.session, self.assignment.lease_id, watchdog)
+    }
+
+    pub fn has_begun_program(&self) -> bool {
+        self.workshop.watchdogs.has_begun(self.session_proof.session, self.assignment.lease_id)
     }
 
     pub fn release_program(&self) {
@@ -373,12 +390,14 @@ impl Attempt {
         if outcome.is_err() {
             self.draft.discard();
             // An attempt that fails drops its interpreter.
-            Box::pin(workshop.watchdogs.await_end(self.session_proof.session, self.assignment.lease_id))
-                .await;
+            Box::pin(workshop.await_end(self.session_proof.session, self.assignment.lease_id)).await;
         }
         let outcome = match outcome {
             Ok(outcome) => outcome,
             Err(AttemptError::Failed(error)) => Outcome::Failed { error, blame: Blame::Task },
+            Err(AttemptError::Blamed(blame @ Blame::Reach, why)) => {
+                self.give_back(&why, Outcome::Failed { error: why.clone(), blame }).await
+            }
             Err(AttemptError::Blamed(blame, error)) => Outcome::Failed { error, blame },
             Err(AttemptError::Hindered(why)) => self.give_back(&why, Outcome::Abandoned).await,
             Err(AttemptError::CutOff(unanswered, why)) => {

@@ -16,6 +16,7 @@ use tablestack_client::Error;
 use tablestack_client::content::{Listed, NOTE_WITHIN, Uploads};
 use tablestack_client::task::Owned;
 use tablestack_protocol::content::NewContent;
+use tablestack_protocol::exchange::Blame;
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::limits::{
     BLOCK_BYTES, MAX_BLOB_CONTENT_BYTES, MAX_LISTED_BLOCKS, SMALLEST_HELD_BYTES,
@@ -197,6 +198,9 @@ impl Attempt {
             )),
             Error::Refused(Refusal::TooLarge(why)) => {
                 AttemptError::Failed(format!("its files do not fit: {why}"))
+            }
+            Error::OutOfReach { .. } if self.client().format().has::<15>() => {
+                AttemptError::Blamed(Blame::Reach, error.to_string())
             }
             Error::Unavailable { .. } | Error::OutOfReach { .. } => AttemptError::Hindered(error.to_string()),
             error => error.into(),

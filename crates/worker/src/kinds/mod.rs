@@ -23,8 +23,9 @@ mod symptoms;
 mod tickets;
 
 use crate::attempt::{Attempt, AttemptError, saving};
+use crate::checkups::HUNG;
 use std::mem;
-use tablestack_protocol::exchange::Outcome;
+use tablestack_protocol::exchange::{Blame, Outcome};
 use tablestack_protocol::tasks::Work;
 
 pub async fn run(attempt: &mut Attempt) -> Result<Outcome, AttemptError> {
@@ -35,18 +36,34 @@ pub async fn run(attempt: &mut Attempt) -> Result<Outcome, AttemptError> {
         Ok(Work::Sim { sleep_ms, outputs }) => sim::run(attempt, sleep_ms, outputs).await,
         Ok(Work::Collect { outputs }) => Box::pin(collect::run(attempt, outputs)).await,
         Ok(Work::Exec(program)) => {
-            let outcome = Box::pin(saving(attempt.live_log(), Box::pin(exec::run(attempt, *program)))).await;
-            Box::pin(attempt.wind_up(outcome.is_err())).await;
-            outcome
+            let (host, log) = (attempt.host(), attempt.live_log());
+            let work = saving(log, Box::pin(exec::run(attempt, *program)));
+            let outcome = Box::pin(host.checkups.unless_hung(work)).await;
+            Box::pin(conclude(attempt, outcome)).await
         }
         Ok(Work::Python { call, temporary }) => {
-            let outcome =
-                Box::pin(saving(attempt.live_log(), Box::pin(python::run(attempt, call, temporary)))).await;
-            Box::pin(attempt.wind_up(outcome.is_err())).await;
-            outcome
+            let (host, log) = (attempt.host(), attempt.live_log());
+            let work = saving(log, Box::pin(python::run(attempt, call, temporary)));
+            let outcome = Box::pin(host.checkups.unless_hung(work)).await;
+            Box::pin(conclude(attempt, outcome)).await
         }
         Err(error) => {
             Err(AttemptError::Failed(format!("this worker does not know that kind of task ({error})")))
         }
     }
+}
+
+/// Comes after a program or a function. It has no outcome if the scratch disk has hung.
+async fn conclude(
+    attempt: &Attempt,
+    outcome: Option<Result<Outcome, AttemptError>>,
+) -> Result<Outcome, AttemptError> {
+    let outcome = match outcome {
+        Some(outcome) => symptoms::reconsider(attempt, outcome).await,
+        // A failure would let a task run again that may run only once.
+        None if attempt.has_begun_program() => Err(AttemptError::Hindered(HUNG.into())),
+        None => Err(AttemptError::Blamed(Blame::Worker, HUNG.into())),
+    };
+    attempt.wind_up(outcome.is_err()).await;
+    outcome
 }

@@ -33,6 +33,10 @@ impl Crowding {
         self.narrowed.map_or(u64::MAX, |(slots, _)| slots)
     }
 
+    pub fn begin_with_one_slot(&mut self, at: Instant) {
+        self.narrowed = Some((1, at + WIDENING));
+    }
+
     /// Without a queue, the reviews that come with heartbeats are enough.
     pub fn wake_at(&self) -> Option<Instant> {
         self.next_review.filter(|_| self.has_queue)

@@ -26,6 +26,7 @@ mod linger;
 mod pace;
 mod reserve;
 mod session;
+mod slowness;
 mod starts;
 #[cfg(test)]
 mod tests;
@@ -40,6 +41,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use session::Session;
+use slowness::Rest;
 use std::time::Duration;
 use tablestack_protocol::exchange::{Assignment, Assignments, Opening, Worker, WorkerKey};
 use tablestack_protocol::limits::GATHER;
@@ -71,6 +73,10 @@ pub trait Task {
     fn awaits_turn(&self) -> bool;
     /// Whether it is the wide task that [stays](crate::turns), however long it waits.
     fn stays_for_turn(&self) -> bool {
+        false
+    }
+    /// Whether it is known to have only its outputs left to save, though it may still hold its slots.
+    fn is_saving(&self) -> bool {
         false
     }
     /// It goes on without its slots.
@@ -105,6 +111,7 @@ pub struct Ledger<T> {
     owes_farewell: bool,
     pace: Pace,
     crowding: Crowding,
+    rest: Rest,
     /// See [`Linger::departure`]. It follows the cluster's clock with each exchange.
     departure: Option<Instant>,
     /// Whether a task that has ended since the last exchange was too brief for its report to let a departure pass.
@@ -136,6 +143,7 @@ impl<T: Task> Ledger<T> {
             owes_farewell: false,
             pace: Pace::default(),
             crowding: Crowding::default(),
+            rest: Rest::default(),
             departure: None,
             has_brief_task: false,
             ample_reserve: 0,
@@ -312,7 +320,7 @@ impl<T: Task> Ledger<T> {
     /// The partition has no such session any more, so its tasks stop and all its slots are back.
     pub fn closed(&mut self, session: SessionId, now: Instant) {
         if self.session(session).is_some_and(|session| session.is_opening()) {
-            self.reopen_at = Some(now + REOPEN);
+            self.reopen_at = self.reopen_at.max(Some(now + REOPEN));
         }
         if let Some(lost) =
             self.session(session).filter(|session| session.is_on_hold() && !session.is_spent())
@@ -345,7 +353,7 @@ impl<T: Task> Ledger<T> {
 
     /// Asks for no more tasks.
     pub fn leave(&mut self) {
-        self.leaving = true;
+        (self.leaving, self.reopen_at) = (true, None);
         self.sessions.iter_mut().for_each(Session::leave);
     }
 
@@ -388,7 +396,7 @@ impl<T: Task> Ledger<T> {
         } else {
             0
         };
-        let goes_on = session.id != self.last_stay && has_later_stay;
+        let goes_on = (session.id != self.last_stay || self.reopen_at.is_some()) && has_later_stay;
         let mut dispatch = session.dispatch(more, reserve, goes_on, may_gather, now);
         dispatch.exchange.widest_elsewhere = widest_elsewhere.unwrap_or(0);
         Some(dispatch)

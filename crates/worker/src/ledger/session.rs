@@ -3,6 +3,7 @@
 use super::Task;
 use super::linger::Linger;
 use super::reserve::Reserve;
+use super::slowness::Stake;
 use crate::outfit::Gpus;
 use crate::piece::{self, Piece, Receipt};
 use bytes::Bytes;
@@ -86,6 +87,7 @@ struct Started<T> {
     gpus: Gpus,
     /// Since when it occupies its slots, unless it has vacated them.
     since: Option<Instant>,
+    stake: Stake,
 }
 
 /// A task that has its slots, and waits for a turn.
@@ -382,13 +384,13 @@ impl<T: Task> Session<T> {
     pub fn start(&mut self, position: usize, now: Instant, gpus: Gpus, start: impl FnOnce(Assignment) -> T) {
         if let Some(assignment @ Assignment { lease_id, slots, priority, .. }) = self.reserve.take(position) {
             self.busy += slots;
-            let needs = assignment.needs.clone();
+            let (needs, stake) = (assignment.needs.clone(), Stake::of(&assignment, now));
             if !needs.is_empty() {
                 self.busy_amounts = mem::take(&mut self.busy_amounts).plus(&needs.amounts);
             }
             self.running.insert(
                 lease_id,
-                Started { task: start(assignment), slots, priority, needs, gpus, since: Some(now) },
+                Started { task: start(assignment), slots, priority, needs, gpus, since: Some(now), stake },
             );
         }
     }
@@ -414,9 +416,10 @@ impl<T: Task> Session<T> {
 
     /// Frees the slots of a task that goes on without them. Returns them, and for how long it held them.
     pub fn vacate(&mut self, lease_id: LeaseId, now: Instant) -> Option<(u32, Duration)> {
-        let Started { task, slots, since, .. } = self.running.get_mut(&lease_id)?;
+        let Started { task, slots, since, stake, .. } = self.running.get_mut(&lease_id)?;
         let held = now - since.take()?;
         task.vacate();
+        stake.note_saving(now);
         self.busy -= *slots;
         self.vacated += u64::from(*slots);
         Some((*slots, held))
@@ -433,6 +436,15 @@ impl<T: Task> Session<T> {
             self.busy_amounts = mem::take(&mut self.busy_amounts).minus(&needs.amounts);
         }
         Some((slots, since))
+    }
+
+    /// Returns how many attempts it has abandoned.
+    pub fn abandon_small_stakes(&mut self, now: Instant) -> usize {
+        self.running.values_mut().filter(|it| it.task.is_saving()).for_each(|it| it.stake.note_saving(now));
+        let small = self.running.iter().filter(|(_, started)| started.stake.is_small(now));
+        let lease_ids = Vec::from_iter(small.map(|(&lease_id, _)| lease_id));
+        lease_ids.iter().for_each(|&lease_id| self.abandon(lease_id));
+        lease_ids.len()
     }
 
     fn abandon(&mut self, lease_id: LeaseId) {

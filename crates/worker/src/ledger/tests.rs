@@ -2,6 +2,7 @@
 
 use super::crowding::{REVIEW, TURN_PATIENCE, WIDENING};
 use super::linger::LINGER;
+use super::slowness::{FIRST_REST, YOUNG};
 use super::*;
 use session::HOLD;
 use std::cell::Cell;
@@ -146,6 +147,7 @@ fn assignments(session: SessionId, lease_ids: Range<LeaseId>) -> Assignments {
         rights: None,
         realm: None,
         undone: None,
+        runs_once: false,
         is_capped: false,
         needs: Default::default(),
     };
@@ -647,6 +649,56 @@ fn a_crowded_worker_returns_what_waits_and_lends_fewer_slots_for_a_while() {
         lent
     };
     assert_eq!([WIDENING - REVIEW, WIDENING, WIDENING, WIDENING].map(&mut lent_after), [0, 2, 6, 14]);
+}
+
+fn abandoned(exchange: &Exchange) -> Vec<LeaseId> {
+    let reports = exchange.reports.iter().filter(|it| matches!(it.outcome, Some(Outcome::Abandoned)));
+    reports.map(|report| report.lease_id).collect()
+}
+
+impl Scenario {
+    fn pass_in_touch(&mut self, time: Duration) {
+        for _ in 0..time.div_duration_f64(HEARTBEAT).ceil() as u32 {
+            self.pass(HEARTBEAT);
+            while let Some(Dispatch { exchange, .. }) = self.send() {
+                self.ledger.answered(exchange.session, exchange.renewals + 1, self.now);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_slow_worker_abandons_what_is_cheap_to_repeat_and_may_be_repeated() {
+    let (mut scenario, session) = Scenario::running(0..2);
+    scenario.pass_in_touch(2 * YOUNG);
+    scenario.ledger.vacate(session, 1, scenario.now);
+    let mut young = assignments(session, 2..5);
+    (young.assignments[0].runs_once, young.assignments[1].attempt) = (true, 3);
+    scenario.on_assignments(young);
+    scenario.ledger.on_slowness(scenario.now);
+    let exchange = scenario.exchange();
+    assert!(exchange.leaving && exchange.goes_on);
+    assert_eq!(abandoned(&exchange), [4]);
+
+    scenario.pass_in_touch(2 * YOUNG);
+    scenario.ledger.on_slowness(scenario.now);
+    assert_eq!((abandoned(&scenario.exchange()), scenario.tasks_alive()), (vec![1], 3));
+}
+
+#[test]
+fn a_slow_worker_rests_ever_longer_and_comes_back_with_one_slot() {
+    let (mut scenario, mut session) = Scenario::running(0..0);
+    for rest in [FIRST_REST, 2 * FIRST_REST] {
+        scenario.ledger.on_slowness(scenario.now);
+        scenario.exchange();
+        scenario.ledger.closed(session, scenario.now);
+        scenario.pass(rest - REVIEW);
+        assert!(scenario.send().is_none());
+        scenario.pass(REVIEW);
+        let exchange = scenario.exchange();
+        assert_eq!((exchange.opening.is_some(), exchange.lent), (true, 1));
+        session = exchange.session;
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
-//! A bug in the worker that strikes in one attempt.
+//! Trouble that only a made-up machine has: a bug in the worker that strikes in one attempt, and a disk that fails.
 
-use super::{error, script};
+use super::{error, query, script};
 use crate::harness::{Cluster, DEADLINE};
 use async_trait::async_trait;
 use serde_json::json;
@@ -43,4 +43,44 @@ fn an_attempt_that_panics_fails_its_task_and_frees_its_slot() {
     });
     assert!(error(&cluster, "job", "first").contains("a bug in its worker: on purpose"));
     assert_eq!(cluster.explain("job", "next")["state"], "done");
+}
+
+/// Its failures look like the task's own.
+struct Ailing;
+
+#[async_trait]
+impl Sandboxes for Ailing {
+    async fn open(&self) -> Result<Box<dyn Sandbox>, SandboxError> {
+        Err(SandboxError::Failed("the program left no output".into()))
+    }
+
+    async fn start_resident(&self, _: Command) -> Result<Resident, SandboxError> {
+        pending().await
+    }
+
+    async fn examine(&self) -> Result<(), String> {
+        Err("its disk gives errors".into())
+    }
+
+    fn uptime(&self) -> Duration {
+        Duration::ZERO
+    }
+}
+
+#[test]
+fn a_failure_on_a_machine_that_then_fails_its_examination_uses_no_retry() {
+    let cluster = Cluster::start(&["--workers=1", "--slots=1"]);
+    let tasks = (0..40).map(|id| script(&id.to_string(), "sleep 0.05", json!({})));
+    let job = cluster.with_client(async |client| {
+        let settings = Settings { sandboxes: Some(Arc::new(Ailing)), ..Settings::new("ailing", 1) };
+        let _worker = Owned::spawn(Host::new(client.clone(), settings).worker(0).run(pending()));
+        let active = "select count(*) as workers from workers where state = 'active'";
+        while query(&cluster, active) != json!([{"workers": 2}]) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        cluster.with_job("submit", "job", tasks).ok();
+        let (jobs, job) = (client.jobs(), client.jobs().get("job").await?);
+        Ok(tokio::time::timeout(DEADLINE, jobs.wait(&job, |_| {})).await??)
+    });
+    assert!(job.progress.done == 40 && job.progress.reruns > 0, "{job:?}");
 }

@@ -57,6 +57,8 @@ pub struct State {
     pub delays: BTreeMap<u64, Duration>,
     /// The owner leaves out only a holder that the writer calls down.
     pub keeps_slow_holders: bool,
+    /// A volume gets only one holder.
+    pub has_one_copy: bool,
     /// No call is answered.
     pub is_leaderless: bool,
     /// Nor is any lookup.
@@ -233,6 +235,7 @@ impl State {
             let shun = if self.keeps_slow_holders { down } else { shun };
             let mut holders = Vec::from(HOLDERS.map(HolderId));
             holders.retain(|holder| Some(holder) != shun.first());
+            holders.truncate(if self.has_one_copy { 1 } else { HOLDERS.len() });
             let volume = VolumeId { owner: WORK, serial: self.volumes.len() as u64, lock };
             self.volumes.insert(volume, holders.clone());
             codec::encode(&OpenedVolume {

@@ -34,6 +34,16 @@ async fn a_holder_that_fails_or_lags_is_passed_over_and_later_taken_back() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_of_one_copy_leaves_a_holder_that_stands_still() {
+    let cluster = Cluster::of_three_stores();
+    cluster.state().has_one_copy = true;
+    let (driver, began) = (cluster.driver().await, Instant::now());
+    cluster.set(&[1], Mood::Silent);
+    cluster.link(write(&driver, 3).await.unwrap());
+    assert!(began.elapsed() < Duration::from_secs(4), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn nothing_is_saved_on_a_minority_and_the_writer_does_not_wait_for_ever() {
     for silent in [&HOLDERS[1..], &HOLDERS] {
         let cluster = Cluster::of_three_stores();

@@ -55,7 +55,7 @@ impl Run<Builtin> for Heartbeat {
             let is_restoring = txn.backups.is_closed && txn.format().has::<13>();
             let before = txn.holders.holders.get(&holder).filter(|_| is_restoring);
             let room_bytes = before.map_or(0, |row| row.room_bytes.min(disk_bytes)).max(room_bytes);
-            let health = Health::Up;
+            let (health, is_slow) = (Health::Up, txn.machines.is_slow(&machine));
             let is_ranked = txn.format().has::<15>() && holder.store().is_none();
             let rank = if is_ranked { txn.holders.rank_for(holder, &zone) } else { 0 };
             let row = Holder {
@@ -72,6 +72,7 @@ impl Run<Builtin> for Heartbeat {
                 fetched_bytes: self.fetched_bytes,
                 host_id: if txn.format().has::<15>() { self.host_id } else { 0 },
                 rank,
+                is_slow,
             };
             txn.commit_holder(holder, row);
         }

@@ -6,6 +6,7 @@ mod bulletins;
 mod drains;
 mod holders;
 mod inherited;
+mod rates;
 mod references;
 mod restore;
 mod review;
@@ -35,6 +36,7 @@ use tablestack_wire::holders::{
 use tablestack_wire::limits::KEPT_ANSWER_BYTES;
 use tablestack_wire::membership::TendMap;
 use tablestack_wire::procedure::{Answer, ServiceId};
+use tablestack_wire::rates::TellRates;
 use tablestack_wire::repair::Phase;
 use tablestack_wire::roles::Credential;
 use tablestack_wire::streams::{Deliver, Trim};
@@ -60,6 +62,7 @@ impl Service for Builtin {
         Stored::call::<BeginUpload>(),
         Stored::call::<TouchUploads>(),
         Stored::call::<ReserveRoom>(),
+        Stored::call::<TellRates>(),
         Stored::call::<OpenVolume>(),
         Stored::call::<TouchVolumes>(),
         Stored::call::<NoteBlocks>(),
@@ -103,6 +106,7 @@ impl Service for Builtin {
                 if txn.here() == PartitionId::MAP {
                     txn.watch_holders();
                     room::on_tick(txn);
+                    rates::on_tick(txn);
                 }
                 let (balances, owners) = (txn.is_time_for(BALANCE_TICKS), txn.map().partitions.len() - 1);
                 let (volumes, policy) = txn.system.volumes_mut();

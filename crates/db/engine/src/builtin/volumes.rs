@@ -19,8 +19,10 @@ impl Run<Builtin> for OpenVolume {
     fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<OpenedVolume, Refusal> {
         txn.require_kind(PartitionKind::Work)?;
         ensure(self.lock != 0, VolumeMisuse::WrongSecret)?;
-        let wishes =
-            Wishes { machine: &self.machine, shun: &self.shun, avoid: &self.avoid, down: &self.down };
+        let mut slow = txn.holders.slow_for(&self.machine);
+        slow.retain(|holder| !self.shun.contains(holder));
+        let shun = [self.shun, slow].concat();
+        let wishes = Wishes { machine: &self.machine, shun: &shun, avoid: &self.avoid, down: &self.down };
         let (copies, seed) = (txn.copies(), self.lock ^ txn.volumes.issued);
         let may_stripe = self.may_stripe && txn.format().has::<14>();
         let placement = match may_stripe.then(|| txn.holders.place_stripe(&wishes, seed, copies)).flatten() {

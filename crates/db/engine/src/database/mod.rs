@@ -135,7 +135,8 @@ impl Database {
             self.application.services.iter().flat_map(|service| service.alerts(self.tables.as_ref()));
         let of_holders =
             (self.here() == PartitionId::MAP).then(|| self.holders.alerts(self.map())).into_iter().flatten();
-        broken.into_iter().chain(out_of_step).chain(restoring).chain(of_holders).chain(of_services).collect()
+        let of_nodes = of_holders.chain(self.machines.alerts(&self.holders));
+        broken.into_iter().chain(out_of_step).chain(restoring).chain(of_nodes).chain(of_services).collect()
     }
 
     /// Reads every row, and describes the first broken invariant.

@@ -1,6 +1,7 @@
 //! The table of holders. The map partition keeps it, and sends each change to all owners of volumes.
 
 mod domains;
+pub(crate) mod machines;
 pub mod placement;
 mod rings;
 
@@ -179,6 +180,12 @@ impl Holders {
 
     pub fn serves(&self, holder: HolderId) -> bool {
         self.holders.get(&holder).is_some_and(serves)
+    }
+
+    /// The holders on slow machines, but for the writer's own, whose link a copy there would spare.
+    pub(crate) fn slow_for(&self, machine: &str) -> Vec<HolderId> {
+        let slow = self.holders.iter().filter(|(_, row)| row.is_slow && row.machine != machine);
+        slow.map(|&(holder, _)| holder).collect()
     }
 
     pub(crate) fn is_full(&self, holder: HolderId) -> bool {

@@ -130,7 +130,8 @@ impl Holders {
     /// The zone of both the holders that have last failed a writer. If it is cut off, the writer would try its holders one
     /// by one until they are known to be silent. A stripe without it is narrower, and as safe.
     fn failing_zone(&self, shun: &[HolderId]) -> Option<&str> {
-        let [last, before] = shun.first_chunk()?.map(|it| self.holders.get(&it).map(|row| &*row.zone));
+        let zone = |holder| self.holders.get(&holder).filter(|row| !row.is_slow).map(|row| &*row.zone);
+        let [last, before] = shun.first_chunk()?.map(zone);
         last.filter(|zone| self.zones > 1 && last == before && !(zone.is_empty() && self.unzoned_are_apart))
     }
 

@@ -164,5 +164,6 @@ fn unheard_holder(store: &Store) -> Holder {
         fetched_bytes: 0,
         host_id: 0,
         rank: 0,
+        is_slow: false,
     }
 }

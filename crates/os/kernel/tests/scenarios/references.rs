@@ -38,7 +38,8 @@ const WITHOUT_REFERENCES: &str = "\
     spawners task_sections value_offers value_versions \
     tasks_taken_over turn_queues turn_totals unlinked_uploads uploads walked_directories worker_chains \
     worker_health worker_names workers \
-    moved_volumes probes waiting waits \
+    moved_volumes probes waiting waits witnesses \
+    lagging_holders machine_rates machine_totals slow_machines \
     backups backup_pins pinned_blobs pinned_uploads stalled_jobs \
     backups backup_pins pinned_blobs pinned_uploads \
     chore_numbers chores \

@@ -2,6 +2,9 @@
 //!
 //! One table lists what is [missing](Missing). A wait begins when a worker gives a task back, or when all the holders of
 //! an input are known to be down. Each task is compared with the table before it starts. [Probes](super::probes) end the waits.
+//!
+//! One node's word is not enough to call bytes stranded, since it may be the only one that cannot reach them. Its task first
+//! goes to another node.
 
 use super::probes::WaitMessage;
 use crate::context::Context;
@@ -20,6 +23,8 @@ use tablestack_protocol::{Inode, JobId, LeaseId, PartitionId, SessionId, TaskNum
 const MAX_SUSPECTS: usize = 64;
 /// A task is compared with so many sets of suspects that begin with the same file.
 const SETS_COMPARED: usize = 64;
+/// Two nodes that miss a keeper's bytes within so many ticks are believed.
+const WITNESS_TICKS: u64 = 300;
 
 impl Scheduler {
     /// Ends a lease whose worker could not read from `keeper`.
@@ -36,7 +41,12 @@ impl Scheduler {
         if !keeps_bytes || is_here && !is_stranded {
             return self.take_back(cx, session, lease_id);
         }
+        let has_one_witness = is_stranded && self.is_sole_witness(cx.txn, session, keeper);
         let Some((lease, mut part)) = self.end_lease(cx, session, lease_id) else { return };
+        let history = part.tasks.get(lease.task).and_then(|task| task.history());
+        if has_one_witness && !history.is_some_and(|it| it.failed.was_out_of_reach()) {
+            return part.hand_on(cx.txn, lease.task, "it could not fetch an input");
+        }
         part.note_interruption(cx.txn, lease.task, "an input was out of reach");
         if !part.is_open() || part.tasks.edit(lease.task).is_withdrawn() {
             return part.run_again(cx.txn, lease.task);
@@ -62,6 +72,17 @@ impl Scheduler {
         if is_stranded {
             self.note_stranded(cx.txn, lack, &lease, files);
         }
+    }
+
+    /// Notes that a worker has found bytes stranded. Returns whether the fault may be its own machine's, as far as the
+    /// partition knows: it has met other nodes, and none has lately said the same.
+    fn is_sole_witness(&mut self, system: &System, session: SessionId, keeper: PartitionId) -> bool {
+        let row = self.worker_rows.get(&session.worker).filter(|_| system.format().has::<15>());
+        let Some(node) = row.map(|row| row.worker.node.clone()) else { return false };
+        let last = self.waits.witnesses.insert(keeper, (node.clone(), system.ticks()));
+        last.is_none_or(|(other, at)| other == node || system.ticks() > at + WITNESS_TICKS)
+            && self.waits.probes.get(&keeper).is_none_or(|probe| probe.stranded_since.is_none())
+            && self.worker_rows.iter().any(|(_, row)| row.worker.node != node)
     }
 
     fn note_stranded(&mut self, system: &System, lack: Lack, lease: &Lease, files: Vec<Inode>) -> Option<()> {

@@ -118,6 +118,7 @@ impl Scheduler {
             rights: has_rights.then(|| Box::new(part.party())),
             realm: None,
             undone: None,
+            runs_once: task.terms().runs_once,
             is_capped: part.steering.terms.max_slots.is_some(),
             lineage: part.seal(lease.task).map(Box::new),
         })

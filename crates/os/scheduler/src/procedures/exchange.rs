@@ -148,7 +148,11 @@ impl Scheduler {
         }
         let Lease { job, task, lease_id, .. } = *lease;
         let is_next = part == lease.finished.as_ref().map_or(0, |finished| finished.parts);
-        let is_void = is_cancelled || matches!(outcome, Some(Outcome::Abandoned | Outcome::CutOff(_)));
+        let is_void = is_cancelled
+            || matches!(
+                outcome,
+                Some(Outcome::Abandoned | Outcome::CutOff(_) | Outcome::Failed { blame: Blame::Reach, .. })
+            );
         if let Some(log) = effects.log.take_if(|_| is_void) {
             self.salvage_log(cx.txn, job, task, *log);
         }
@@ -157,6 +161,10 @@ impl Scheduler {
         }
         if let Some(Outcome::CutOff(unanswered)) = outcome {
             return self.wait_out_outage(cx, id, lease_id, unanswered);
+        }
+        if let Some(Outcome::Failed { error, blame: Blame::Reach }) = &outcome {
+            let ended = self.end_lease(cx, id, lease_id);
+            return ended.into_iter().for_each(|(_, mut part)| part.hand_on(cx.txn, task, error));
         }
         if is_cancelled || !is_next {
             return;

@@ -37,6 +37,10 @@ impl Failures {
         self.goes_elsewhere && self.on_nodes.last().is_some_and(|last| last.blame == Blame::Unclear)
     }
 
+    pub(crate) fn was_out_of_reach(&self) -> bool {
+        self.on_nodes.iter().any(|failure| failure.blame == Blame::Reach)
+    }
+
     /// The nodes that the next attempt avoids, sorted. A node that blamed the task can still give a second opinion.
     pub(crate) fn nodes_to_avoid(&self) -> Vec<Name> {
         let avoided = self.on_nodes.iter().filter(|it| it.blame == Blame::Unclear || !self.awaits_opinion());
@@ -48,6 +52,8 @@ impl Failures {
     /// Adds a failure, and returns who is blamed for it for now.
     pub(crate) fn add(&mut self, mut failure: Failure) -> Blame {
         self.on_nodes.retain(|other| other.node != failure.node);
+        // A node that could not reach the holders has given no opinion.
+        self.on_nodes.retain(|other| other.blame != Blame::Reach || failure.blame == Blame::Reach);
         self.on_nodes.truncate(MAX_OPINIONS - 1);
         if failure.blame == Blame::Unclear {
             self.is_own_fault |= self.is_last_opinion(&failure);

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tablestack_protocol::volumes::VolumeId;
-use tablestack_protocol::{Inode, JobId, PartitionId, TaskNumber};
+use tablestack_protocol::{Inode, JobId, Name, PartitionId, TaskNumber};
 use tablestack_tables::{Row, Tables, Tree};
 
 /// When the partition last looked for a holder's return.
@@ -23,6 +23,10 @@ pub(crate) struct Waits {
     pub moved_volumes: Tree<VolumeId, ()>,
     /// The tick of that look.
     pub reviewed_at: u64,
+    /// The node that has last found some of a keeper's bytes stranded, and the tick at which it said so.
+    #[since(15)]
+    #[table(key(keeper), value(node, tick))]
+    pub witnesses: Tree<PartitionId, (Name, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Row)]

@@ -7,6 +7,7 @@
 
 use crate::tables::{AttemptOutcome, Failure, Failures, History, Kept, PartMut};
 use smol_str::format_smolstr;
+use std::time::Duration;
 use tablestack_engine::{OrBroken, Txn};
 use tablestack_protocol::exchange::Blame;
 use tablestack_protocol::limits::abridge;
@@ -53,6 +54,20 @@ impl PartMut<'_> {
         history.error = Some(abridge(error).into());
         self.log_event(txn, "attempt_repeated", number, format_smolstr!("{node} may be to blame: {quoted}"));
         self.offer_again(txn, number);
+    }
+
+    /// The task's worker could not reach the holders. That costs the task nothing, but the fault may be that machine's, and
+    /// the task's inputs would draw it there again. So it is referred to another node, if there is any.
+    pub(crate) fn hand_on(&mut self, txn: &mut Txn, number: TaskNumber, error: &str) {
+        self.note_interruption(txn, number, "its worker could not reach the holders");
+        let worker = self.tasks.get(number).map(|task| task.worker);
+        let node = worker.and_then(|worker| Some((worker, self.workers.get(&worker)?.node.clone())));
+        if let Some(((worker, node), history)) = node.zip(self.history_mut(number)) {
+            let error = Name::new(&error[..error.floor_char_boundary(QUOTED_BYTES)]);
+            let (at, took) = (txn.now(), Duration::ZERO);
+            history.failed.add(Failure { worker, node, at, took, blame: Blame::Reach, error });
+        }
+        self.run_again(txn, number);
     }
 
     /// Doubles the memory of a task that has passed it, as far as the task allows. All of its last worker's memory is tried

@@ -8,6 +8,7 @@
 mod blob_log;
 mod disk;
 mod holder;
+mod links;
 mod network;
 mod store;
 mod volumes;

@@ -5,6 +5,7 @@
 //! paused process waits for it.
 
 use super::Sim;
+use super::links::Links;
 use super::store::{Chore, Transfer};
 use crate::{Climate, Setup};
 use futures::channel::mpsc;
@@ -19,8 +20,8 @@ use std::time::Duration;
 use tablestack_driver::network as client;
 use tablestack_engine::Database;
 use tablestack_replica::{ConnectionId, PeerMessage};
-use tablestack_wire::frames::{Ask, Request, Response};
-use tablestack_wire::{Epoch, Name, NodeId, PartitionId, Refusal};
+use tablestack_wire::frames::{Ask, Request, Response, Tell};
+use tablestack_wire::{Epoch, Name, NodeId, PartitionId, Refusal, Stamp, codec};
 use tokio::sync::oneshot;
 
 /// No frame is under way for longer.
@@ -31,6 +32,8 @@ const REDIAL: Duration = Duration::from_millis(250);
 const RETRANSMIT: Duration = Duration::from_millis(200);
 /// A connection ends when its bytes go unacknowledged for this long, as the real ones are set to.
 const UNACKNOWLEDGED: Duration = Duration::from_secs(10);
+/// How often a client hears that a frame is on its way over a slow link.
+const PROGRESS: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Endpoint {
@@ -49,6 +52,14 @@ impl Endpoint {
             Endpoint::Store(node) => node.to_string().into(),
             Endpoint::Holder(number) => format!("h{number}").into(),
             Endpoint::Process(_) => unreachable!("nobody connects to a client"),
+        }
+    }
+
+    /// Processes take turns on the machines of the first holders, as far as there are any.
+    pub fn machine(self) -> Name {
+        match self {
+            Endpoint::Process(number) => Endpoint::Holder(1 + number % SHARED_MACHINES).address(),
+            server => server.address(),
         }
     }
 
@@ -117,6 +128,7 @@ pub struct Network {
     pub random: SmallRng,
     pub weather: Weather,
     pub latency: Duration,
+    pub links: Links,
     calendar: BTreeMap<Duration, Vec<Envelope>>,
     /// From where to where nothing gets through. One pair may be cut several times over.
     cuts: Vec<(Endpoint, Endpoint)>,
@@ -140,6 +152,7 @@ impl Network {
             random: SmallRng::seed_from_u64(!setup.seed),
             weather: Weather::default(),
             latency: Duration::from_millis(setup.latency_ms),
+            links: Links::default(),
             calendar: BTreeMap::new(),
             cuts: Vec::new(),
             retransmits: setup.climate < Climate::Storm,
@@ -213,9 +226,29 @@ impl Network {
             self.schedule(at, Envelope { from, to, payload: wrap(frame.clone()) });
         }
         if !self.happens(self.weather.lost) {
-            let at = self.arrival(from);
-            self.schedule(at, Envelope { from, to, payload: wrap(frame) });
+            let (at, envelope) = (self.arrival(from), Envelope { from, to, payload: wrap(frame) });
+            if let Some(wait) = self.wait_for_links(&envelope) {
+                self.schedule(at + wait, envelope);
+            }
         }
+    }
+
+    /// How long a client's request or its answer waits for the machines' links, unless they drop it.
+    fn wait_for_links(&mut self, &Envelope { from, to, ref payload }: &Envelope) -> Option<Duration> {
+        let (id, bytes, (server, client)) = match payload {
+            Payload::Request(id, request) if self.links.exist() => (*id, codec::encode(request), (to, from)),
+            Payload::Response(id, response) if self.links.exist() => {
+                (*id, codec::encode(response), (from, to))
+            }
+            _ => return Some(Duration::ZERO),
+        };
+        let wait = self.links.carry([from.machine(), to.machine()], bytes.len(), self.now)?;
+        for after in (1..).map(|count| count * PROGRESS).take_while(|&after| after < wait) {
+            let progress = Response { stamp: Stamp::default(), tell: Tell::Progress { is_slow: true } };
+            let payload = Payload::Response(id, progress);
+            self.schedule(self.now + after, Envelope { from: server, to: client, payload });
+        }
+        Some(wait)
     }
 
     pub(super) fn respond(&mut self, id: ConnectionId, response: Response) {
@@ -341,12 +374,13 @@ impl client::Network for Plug {
         self.sim.random().random()
     }
 
-    /// Processes take turns on the machines of the first holders, as far as there are any.
     fn machine(&self) -> Name {
-        match self.place {
-            Endpoint::Process(number) => Endpoint::Holder(1 + number % SHARED_MACHINES).address(),
-            server => server.address(),
-        }
+        self.place.machine()
+    }
+
+    fn carried_bytes(&self) -> Vec<u64> {
+        let network = &self.sim.lock().network;
+        network.links.carried_bytes(&self.machine(), network.now)
     }
 }
 

@@ -53,6 +53,19 @@ fn a_crowd_costs_the_holders_of_a_file_little_more_than_a_few_readers() {
 }
 
 #[test]
+fn a_crowd_does_not_wait_for_a_sharer_that_cannot_fetch() {
+    for victim in (1..=HOLDERS).step_by(4).map(Endpoint::Holder) {
+        tell_with(with_holders(3, HOLDERS), async |sim, client| {
+            let cut = super::links(&[victim], &Vec::from_iter((1..=HOLDERS).map(Endpoint::Holder)));
+            sim.world().network.cut(&cut);
+            read_together(sim, client, || {}).await;
+            assert!(sim.now() < Duration::from_secs(15), "{:?}", sim.now());
+            sim.world().network.mend(&cut);
+        });
+    }
+}
+
+#[test]
 fn a_crowd_gets_the_right_bytes_though_any_holder_dies_and_another_stalls() {
     for victim in 1..=HOLDERS {
         tell_with(with_holders(3, HOLDERS), async |sim, client| {

@@ -6,4 +6,8 @@
 
 **Cause,** as read at that commit. `db/holder/src/requests.rs:34` tells progress while its own fetch stands still, and then answers `Mending`. `db/driver/src/hedge.rs:161` does not doubt a holder for that, so it gets its next turn too. Doubt a sharer that has failed.
 
-**Not fixed.** No attempt has been made yet. [The script](../../../checks/known/stripes/sharer-that-cannot-fetch-stalls-a-crowd.py) shows it.
+**Fix.** A sharer is doubted after any miss, and as soon as it lags behind the other sharers.
+
+**Test.** `a_crowd_does_not_wait_for_a_sharer_that_cannot_fetch` in `crates/testing/sim/src/stories/crowds.rs`.
+
+**Cost.** None.

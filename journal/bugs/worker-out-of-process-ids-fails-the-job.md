@@ -6,4 +6,8 @@
 
 **Cause,** as read at that commit. `worker/src/kinds/symptoms.rs:8` knows no such symptom, so the task is blamed. `os/scheduler/src/health.rs:68` convicts a worker only when another finishes its task, which never happens with `retries` 0. Have the keeper try a `fork` after a failure, and get second opinions for a worker that fails many tasks in a row.
 
-**Not fixed.** No attempt has been made yet. [The script](../../../checks/known/gray/worker-out-of-process-ids-fails-the-job.py) shows it.
+**Fix.** The [examination](failing-scratch-fails-its-tasks.md) after a failure takes eight process ids. The shells' words for a failed `fork` count as a symptom too, since programs may run as another user.
+
+**Test.** The examination's test, and `a_failed_fork_may_be_the_machines_fault` in `crates/worker/src/kinds/symptoms.rs`.
+
+**Cost.** A program that uses up the ids itself is tried on other nodes before it fails.

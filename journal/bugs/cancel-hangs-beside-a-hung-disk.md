@@ -6,4 +6,8 @@
 
 **Cause,** as read at that commit. `worker/src/attempt/mod.rs:98` reports only once the killed processes have gone, while the lease is renewed. `client/src/jobs.rs:195` waits for that without limit. Give up after a while, and name the worker.
 
-**Not fixed.** No attempt has been made yet. [The script](../../../checks/known/gray/cancel-hangs-beside-a-hung-disk.py) shows it.
+**Fix.** The wait for a killed program's end is over when the scratch disk is found to [have hung](hung-scratch-keeps-its-tasks-for-ever.md). The cancellation then returns, after about 22 s.
+
+**Test.** `a_cancellation_does_not_wait_for_a_program_that_a_hung_disk_keeps_from_ending` in `crates/testing/sim/src/stories/sickness/hung_scratch.rs`.
+
+**Cost.** A killed process that waits for the disk can still finish the system call that it is in.

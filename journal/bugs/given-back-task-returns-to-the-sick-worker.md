@@ -6,4 +6,8 @@
 
 **Cause,** as read at that commit. `os/scheduler/src/attempts/leases.rs:64` requeues the task with no memory of the worker, and counts nothing against it. `dispatch/locality.rs:156` then prefers that worker. Refer such a task to another node, as after `Blame::Unclear`.
 
-**Not fixed.** No attempt has been made yet. [The script](../../../checks/known/gray/given-back-task-returns-to-the-sick-worker.py) shows it.
+**Fix.** A worker that cannot reach the holders says so (`Blame::Reach`, from format 15 on), and the task is referred to another node. If that finishes it, the first worker can be set aside. With a backlog of a block or more, the machine is also found to be slow within two seconds.
+
+**Test.** `tasks_leave_a_machine_that_has_their_inputs_and_can_save_nothing` in `crates/testing/sim/src/stories/sickness.rs`.
+
+**Cost.** None.

@@ -6,4 +6,8 @@
 
 **Cause,** as read at that commit. `db/driver/src/hedge.rs:137` makes a detour from a slow source only if the same list has another. A stripe's part and a sharer are each alone in theirs, so `note_trouble` is never called, and the other parts are never asked. Call it for a sole source too.
 
-**Not fixed.** No attempt has been made yet. [The script](../../../checks/known/gray/sound-readers-wait-for-a-slow-holder.py) shows it.
+**Fix.** A request that has had its head start is hedged if most other holders have been four times as quick meanwhile, or on a detour. That now holds for a sole source too, if the block has other parts, and for a sharer.
+
+**Test.** `readers_and_writers_pass_over_a_slow_holder_without_a_worker_and_name_it` in `crates/testing/sim/src/stories/sickness.rs`.
+
+**Cost.** A block that is on its way may be fetched twice.

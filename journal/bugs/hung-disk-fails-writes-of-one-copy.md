@@ -6,4 +6,8 @@
 
 **Cause,** as read at that commit. `db/driver/src/put.rs:160` gives up on a holder only once another has answered, and `:149` then makes the failure final. Try another volume when a sole holder stands still.
 
-**Not fixed.** No attempt has been made yet. [The script](../../../checks/known/stripes/hung-disk-fails-writes-of-one-copy.py) shows it.
+**Fix.** A writer shuns a volume's sole holder that has stood still for 3 s, unless the owner has already had no other to give.
+
+**Test.** `a_write_of_one_copy_leaves_a_holder_that_stands_still` in `crates/db/driver/src/tests/holders.rs`.
+
+**Cost.** None.

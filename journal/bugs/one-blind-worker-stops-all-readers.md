@@ -6,4 +6,8 @@
 
 **Cause,** as read at that commit. `worker/src/attempt/mod.rs:164` calls any unreachable bytes stranded, and `os/scheduler/src/attempts/waits.rs:73` believes one worker, though others read the file at that moment. The scout may go to the same worker. Ask a second node first.
 
-**Not fixed.** No attempt has been made yet. [The script](../../../checks/known/gray/one-blind-worker-stops-all-readers.py) shows it.
+**Fix.** Bytes count as stranded only when two nodes have missed some of one keeper's within 30 s, or one task has missed them twice. The first report only refers its task to another node.
+
+**Test.** `a_worker_that_cannot_fetch_stops_no_other_reader_and_is_named` in `crates/testing/sim/src/stories/sickness.rs`.
+
+**Cost.** When bytes are really stranded, one task makes one more attempt.
