@@ -65,3 +65,16 @@ The last two have hardly gained. At a fifth of their sizes, many of their files 
 
 `bytes` on three partitions kept its full rate until 10.5 s of 12.9, and so lost about 1.6 s at the end. The last tasks were the `report` and `publish` of samples at the end of the file, and one that gathered a large sample's calls.
 That is the depth of a pipeline: eight stages of about 200 ms, which begin when the last root starts. To start the roots earlier, a queue would need another order than the file's. Taking from its back does not do that, since a root's successors then come first.
+
+## On real machines
+
+These are single runs of `generate bytes`, 80,000 tasks on 24 machines, before passing and the fix of the machines' names. They also have batched saves and a cheaper holder, so they show no change by itself.
+
+| | seconds | sent for each byte | near | a task holds its slots, median | idle |
+| --- | --- | --- | --- | --- | --- |
+| `e2210dd9` | 31.0 | 1.70 | 66% | 287 ms | 19% |
+| with vacating, few partitions and threads for transfers | 30.9 | 1.59 | 76% | 156 ms | 30% |
+| a later build, with further work on saving | 23.3 | 1.57 | 78% | 136 ms | 30% |
+
+**Slots are no longer the limit, yet the machines still idle for 30% of the time.** The median task is leased 35 ms after it is ready, so there is often no backlog. The guess is that large samples wait at their gathers for files of hundreds of MB,
+which share their writer's link with a hundred small tasks. That was not measured.
