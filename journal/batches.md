@@ -49,6 +49,7 @@ On saturated cores the batches are full anyway, and slack gains nothing.
 | and a window of 48 | 2.1, 2.3 | 293, 296 |
 
 A chain of 300 tasks with two files each took 3.6 s, and 3.5 s before, with nine syncs a task in both.
+A lone `fs put` of 0.3, 3, 13 and 210 MB took 47, 52, 67 and 358 ms, and in a second run 71, 59, 75 and 352. Before, in turn with those, it took 54, 46, 63 and 370, and then 44, 54, 72 and 344. These are medians, and mostly the start of the process. So it has not gained, and may have lost 5 ms.
 
 **On 24 real machines**, 80,000 tasks of the shape `bytes`, one run each. The hypervisor took 13 to 19% of the cores, so small differences are noise.
 

@@ -20,7 +20,7 @@ The pieces on the busiest holder, by the mean, with six equal zones. The first t
 | --- | --- | --- | --- |
 | by hash, one set for each writer | 3.0 | 5.8 | 8.4 |
 | by hash, two sets in turn, as before | 1.8 | 3.8 | 5.4 |
-| by rank | 1 | 1 | under 2, since 2,000 is no multiple of six |
+| by rank | 1 | 1 | about 2 by reasoning, since two zones have one holder more |
 
 So the busiest of 216 holders had twice the load of the busiest of 24. That may be why a machine was slower in the large cluster, if that had few zones. We have not shown it.
 On 18 machines in namespaces, the busiest holder used 1.3 to 1.6 times the mean CPU before, in three runs, and 1.2 to 1.3 in two runs after.
