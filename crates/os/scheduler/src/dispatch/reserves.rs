@@ -10,7 +10,7 @@
 use super::locality::{Choice, Sources};
 use super::needs::RIVAL_LEAD_TICKS;
 use super::passing::Passing;
-use super::pool::{Dispatch, Offer, TASKS_AN_ENTRY};
+use super::pool::{Dispatch, Offer, tasks_this_entry};
 use super::start::Start;
 use super::turns::{Queue, Turns};
 use crate::context::Context;
@@ -84,7 +84,7 @@ impl Scheduler {
         }
         let mut pooled_for = None;
         let (mut staging_limit, mut passing) = (0, Passing::default());
-        for _ in 0..TASKS_AN_ENTRY {
+        for _ in 0..tasks_this_entry(cx.txn) {
             let next = passing.next_turn(self, turns, &dispatch.pool);
             let Some(queue @ Queue { job, head, .. }) = next else { break };
             if pooled_for.replace(queue.priority()) != Some(queue.priority()) {
