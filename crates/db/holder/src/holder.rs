@@ -4,6 +4,7 @@ use crate::chores::Chores;
 use crate::crowds::Crowds;
 use crate::disk::{Disk, Pending};
 use crate::held::Held;
+use crate::outgoing::Outgoing;
 use crate::ranges::range_of;
 use crate::tenure::Tenure;
 use bytes::Bytes;
@@ -62,6 +63,7 @@ pub struct Holder {
     owners: Mutex<BTreeMap<PartitionId, Arc<Owner>>>,
     pub(crate) chores: Chores,
     pub(crate) crowds: Crowds,
+    pub(crate) outgoing: Outgoing,
     /// It is there while the holder [runs](Holder::run).
     pub(crate) driver: Mutex<Option<Driver>>,
     /// The files that were there at the start, with their sizes, until the scrub takes the list.
@@ -117,6 +119,7 @@ impl Holder {
             owners: Mutex::default(),
             chores: Chores::default(),
             crowds: Crowds::default(),
+            outgoing: Outgoing::default(),
             driver: Mutex::default(),
             // The extra byte stands for the first reviews, which may name volumes of which there is no file.
             unchecked: (1 + files.iter().map(|(_, bytes)| bytes).sum::<u64>()).into(),

@@ -13,6 +13,7 @@
 //! - `disk` is what a holder needs from a disk, and `ranges` compares a file with its owner's rows.
 //! - `held` is what a holder remembers of one volume, and `chores` is the queue of volumes to mend.
 //! - `peers` fetches a file's blocks, or makes them from other parts of a stripe. `crowds` serves files that many read at once.
+//! - `outgoing` lets the readers of one block share its memory.
 //! - `holder` has all the state, and `requests` answers writers and readers.
 //! - `review` asks the owners what to free. `mend` fetches what is missing, and `scrub` looks for rot.
 //! - `leaving` says whether a drained holder may be erased.
@@ -25,6 +26,7 @@ mod held;
 mod holder;
 mod leaving;
 mod mend;
+mod outgoing;
 mod peers;
 mod ranges;
 mod requests;

@@ -131,11 +131,14 @@ impl Holder {
         }
         ensure(volume.lock != Place::LAST_CALL || self.is_spent().await.unwrap_or(false), Refusal::Mending)?;
         ensure(self.held(volume).is_some(), Refusal::NoBytes)?;
-        self.read_block(volume, span).await?.ok_or_else(|| {
-            // Only the owner knows whether these bytes should be here.
-            self.chores.add(volume, Some(span));
-            Refusal::NoBytes
-        })
+        let read = async {
+            self.read_block(volume, span).await?.ok_or_else(|| {
+                // Only the owner knows whether these bytes should be here.
+                self.chores.add(volume, Some(span));
+                Refusal::NoBytes
+            })
+        };
+        self.outgoing.share(Place { volume, span }, read).await
     }
 }
 

@@ -51,8 +51,8 @@ impl Disk for Blocks {
         if *self.reads_hang.lock() {
             return Box::pin(pending());
         }
-        let bytes =
-            self.synced.lock().get(&(volume, range.start)).cloned().unwrap_or(vec![0; range.len()].into());
+        let synced = self.synced.lock().get(&(volume, range.start)).map(|bytes| bytes.to_vec());
+        let bytes = Bytes::from(synced.unwrap_or(vec![0; range.len()]));
         Box::pin(ready(self.next_error.lock().take().map_or(Ok(bytes), |kind| Err(io::Error::from(kind)))))
     }
 
@@ -235,6 +235,27 @@ async fn only_a_read_that_finds_other_bytes_denies_a_block() {
     *disk.next_error.lock() = Some(ErrorKind::ResourceBusy);
     assert_eq!(get(&holder, 1, 0, b"bytes").await, Err(Refusal::Mending));
     disk.synced.lock().insert((volume(1), 0), "bites".into());
+    assert_eq!(get(&holder, 1, 0, b"bytes").await, Err(Refusal::NoBytes));
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_share_a_block_only_while_it_is_on_its_way_and_fresh() {
+    let disk = Arc::<Blocks>::default();
+    let holder = start(&disk).await;
+    let set = |bytes: &'static str| disk.synced.lock().insert((volume(1), 0), bytes.into());
+    put(&holder, 1, block(0, b"bytes")).await.unwrap();
+    let crowd = join_all((0..400).map(|_| get(&holder, 1, 0, b"bytes"))).await;
+    let crowd = Vec::from_iter(crowd.into_iter().map(Result::unwrap));
+    assert!(crowd.iter().all(|answer| answer == "bytes" && answer.as_ptr() == crowd[0].as_ptr()));
+    assert_eq!(get(&holder, 1, 0, b"other").await, Err(Refusal::NoBytes));
+    drop(crowd);
+    set("bites");
+    assert_eq!(get(&holder, 1, 0, b"bytes").await, Err(Refusal::NoBytes));
+
+    set("bytes");
+    let _stalled = get(&holder, 1, 0, b"bytes").await.unwrap();
+    set("bites");
+    sleep(Duration::from_secs(2)).await;
     assert_eq!(get(&holder, 1, 0, b"bytes").await, Err(Refusal::NoBytes));
 }
 
