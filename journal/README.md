@@ -164,7 +164,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [When it is safe](safe-means-safe.md) | The leader waits for read-backs, a slow holder costs no copy, a machine is known by its boot, and a stuck successor says so | reasoning, and the scripts that showed the bugs |
 | [Stripes](stripes.md) | One whole copy and a parity stripe | a model and the simulator |
 | [Crowds](crowds.md) | A file that all machines read is passed on by up to 256 holders | measured |
-| [What a block costs its holder](holder-cost.md) | Writes go to the disk together, files stay open, and a small machine has one socket thread | measured |
+| [What a block costs its holder](holder-cost.md) | Writes go to the disk together, files stay open, and a small machine has fewer socket threads | measured |
 | [Busy holders](busy-holders.md) | A writer's patience follows what all holders but the last take | measured |
 | [Batches](batches.md) | The blocks of many files share a request and a sync | measured |
 | [Ranks](ranks.md) | Zones take turns on the ring, so that all holders get as many pieces | measured |

@@ -41,11 +41,25 @@ The sync is still a plain `fdatasync` of that one file, so durability rests on n
 The last two rows ran while the host was compacting its memory, so their times say nothing. [A patch](spikes/holder-switches.patch) has the switches for such runs.
 
 - **Buffers are made by the thread that asks.** The allocator keeps pages of megabytes for each size and thread, and 32 disk threads each had their own. A first touch cost 3.4 ms a MiB.
-- **One socket thread for every four cores.** Each wake-up of one of tokio's threads wakes another to look for work. The price is that a holder on fewer than eight cores moves at most what one core can decrypt.
+- **One socket thread for every two cores, up to four.** Each wake-up of one of tokio's threads wakes another to look for work. A single thread on four cores was the first choice, and lost below.
 - **Files stay open between saves.** Opening and closing were about 2% of the profile, and each close made ext4 drop the room that it keeps for a growing file. This was not measured alone. The name is still looked up for every save, so a file that was deleted or replaced takes no block.
 - **Neighbouring freed blocks are punched as one range.** This was not measured alone either.
 
 Eight holders ran a shuffle on loop devices with ext4, ext4 without a journal, XFS and btrfs. The devices were copied the moment that it ended, and all 372 files on the copies equalled the live ones.
+
+## On separate machines
+
+24 machines of four cores, and 80,000 tasks of the shape `bytes`. Each row is one run, and runs of nearly the same build differed by a fifth. All but the first also have the writer's batches.
+
+| | seconds | holder ms a task | its threads' wait for a core, ms |
+| --- | --- | --- | --- |
+| `e2210dd9` | 31.0 | 6.0 | 27.5 |
+| this page, with one socket thread | 30.9 | 4.1 | 7.7 |
+| and the new frames | 32.0 | 3.3 | 7.7 |
+| those, with two socket threads | 28.1 | 3.4 | 9.8 |
+| those, with one thread, and never punching a hole | 30.5 | 2.9 | 6.8 |
+
+The holder's CPU fell by almost half, and that alone did not shorten this uneven job, whose machines idle a third of the time. A second thread costs 4% of that CPU, and may help the busiest machines, so it stays. Punching is a tenth of what is left.
 
 ## Not built
 

@@ -1,6 +1,6 @@
 # How a holder keeps its files
 
-> Since then, [files stay open between saves, and a holder has a socket thread for every four cores](holder-cost.md).
+> Since then, [files stay open between saves, and a holder has a socket thread for every two cores](holder-cost.md).
 
 [The owner](owners.md) says what a volume contains. This page is about the other end: the process with the disk.
 

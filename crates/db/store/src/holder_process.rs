@@ -33,7 +33,7 @@ const REMOVED: &str = "removed";
 /// One thread encrypts about a gigabyte a second.
 const MOST_THREADS: usize = 4;
 /// Threads that are mostly idle spend more on waking each other than on their work. See `journal/holder-cost.md`.
-const CORES_A_THREAD: usize = 4;
+const CORES_A_THREAD: usize = 2;
 
 /// What an operator decides about a holder.
 #[derive(Clone, Debug)]
