@@ -42,6 +42,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Admission](admission.md) | The store weighs each call before it is logged, and admits a share of its memory at a time | reasoning |
 | [Many jobs](many-jobs.md) | A job costs one small row where it has no tasks, and a task one row whatever its number | reasoning |
 | [Rows and dispatch at size](rows-and-dispatch-at-size.md) | No row grows with a job, congested senders come back gradually, and a dispatch sees a window of queues | measured |
+| [Toil](toil.md) | The leader sizes entries by what they unpack, and a backlog of messages gets only a window of entries | measured |
 | [A leader that no worker can reach](workers-cut-from-a-leader.md) | A follower passes the bytes on, since a handover would be undone | tests, and a count in failovers |
 | [A store's threads](threads-and-connections.md) | Sockets on one runtime, and tables on threads that never wait | reasoning |
 | [Tuning the kernel](kernel-cost.md) | From 26 to 18 µs a replica, and then little more: the cost is cache misses | rivals |
@@ -167,6 +168,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [When it is safe](safe-means-safe.md) | The leader waits for read-backs, a slow holder costs no copy, a machine is known by its boot, and a stuck successor says so | reasoning, and the scripts that showed the bugs |
 | [Stripes](stripes.md) | One whole copy and a parity stripe | a model and the simulator |
 | [Crowds](crowds.md) | A file that all machines read is passed on by up to 256 holders | measured |
+| [What a block costs its holder](holder-cost.md) | Writes go to the disk together, files stay open, and a small machine has fewer socket threads | measured |
 | [Busy holders](busy-holders.md) | A writer's patience follows what all holders but the last take | measured |
 | [Slow machines](slow-machines.md) | Partition 0 compares the machines' rates, and a slow one gives up its work | measured |
 | [Batches](batches.md) | The blocks of many files share a request and a sync | measured |

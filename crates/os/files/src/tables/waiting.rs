@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileOp, Node, VersionId};
 use tablestack_protocol::procedure::CallId;
-use tablestack_protocol::{Inode, JobId, LeaseId, PartitionId, Path, SessionId, Since, TaskNumber};
-use tablestack_tables::Row;
+use tablestack_protocol::{Inode, JobId, LeaseId, PartitionId, Path, SessionId, Since, TaskNumber, codec};
+use tablestack_tables::{Row, Tree};
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]
 pub struct Parked {
@@ -61,6 +61,17 @@ impl Parked {
     }
 }
 
+/// How much longer a very large transaction's loans and trails stay. They can be recalled like any other.
+pub(crate) const LINGER_TICKS: u64 = 200;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]
+pub struct LongWalker {
+    /// The serial number of the first walk that it keeps.
+    pub(crate) first_walk: u64,
+    /// The tick at which it last parked, or a walk of its came back.
+    pub(crate) heard_at: u64,
+}
+
 /// A commit's hold on one name whose home is elsewhere.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Intent {
@@ -97,6 +108,22 @@ pub enum Purpose {
     Commit { session: SessionId, lease_id: LeaseId },
     /// The deletion of a temporary output.
     Removal { job: JobId, output: Temporary },
+}
+
+impl Purpose {
+    /// Its key among the [`LongWalker`]s, if it sends walks. One start may park several times, with a new timestamp each time.
+    pub(crate) fn walker(&self) -> Option<u32> {
+        matches!(self, Purpose::Start { .. } | Purpose::Commit { .. })
+            .then(|| codec::checksum(&codec::encode(self)))
+    }
+
+    pub(crate) fn note_progress(&self, long_walkers: &mut Tree<u32, LongWalker>, tick: u64) {
+        if !long_walkers.is_empty()
+            && let Some(walker) = self.walker().and_then(|key| long_walkers.get_mut(&key))
+        {
+            walker.heard_at = tick;
+        }
+    }
 }
 
 /// An output that its task has declared temporary.

@@ -9,7 +9,7 @@
 use super::claims::workers_to_keep;
 use super::locality::{Choice, Sources};
 use super::passing::Passing;
-use super::pool::{Dispatch, Offer, Shortage, TASKS_AN_ENTRY};
+use super::pool::{Dispatch, Offer, Shortage, tasks_this_entry};
 use super::start::Start;
 use super::turns::{Queue, Turns};
 use crate::context::Context;
@@ -67,7 +67,7 @@ impl Scheduler {
         let staging_limit = dispatch.staging_limit();
         let mut passing = Passing::default();
         // A queue that fits no worker uses no turn, or enough of them would use all.
-        let mut turns_left = TASKS_AN_ENTRY;
+        let mut turns_left = tasks_this_entry(cx.txn);
         while turns_left > 0 && !dispatch.pool.is_empty() && u64::from(self.staging) < staging_limit {
             let next = passing.next_turn(self, &mut turns, &dispatch.pool);
             let Some(queue @ Queue { job, head, .. }) = next else { break };
