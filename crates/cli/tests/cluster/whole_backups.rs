@@ -270,6 +270,7 @@ fn a_restore_keeps_the_number_of_replicas_as_far_as_the_stores_go() {
     old.put("/file", &noise(1, 300_000));
     old.take_backup();
     new.restore_from(&old).ok();
+    new.run(&["node", "settle"]).ok();
     new.run(&["status"]).ok();
     assert_eq!(new.run(&["replicas", "show"]).ok().text(), old.run(&["replicas", "show"]).ok().text());
     assert_eq!(new.csv("select distinct copies from volumes"), ["4"]);
