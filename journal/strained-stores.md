@@ -79,3 +79,15 @@ The price is that a disk which adds less than that keeps a loaded partition.
 - Most stores idle for 15 to 30%, since submitters hold back once most partitions answer 40 ms late. That patch has a switch for this too.
 - Links go one way, so no ACK rides on an answer. One connection for both ways would save perhaps a twentieth of all packets.
 - The stores' own profile is [still flat](night-cost.md). Of the replica threads' samples, 31% are in procedures, 16% in system calls, and 8% in copies, of which no caller has more than an eighth.
+
+## As it landed
+
+The same sixteen machines ran 6M tasks, once each and unverified, in this order. The first run of each series may have been slowed by memory that was touched for the first time, which would also inflate the first table's gain.
+
+| | thousand tasks/s | packets a task | replica threads, µs |
+| --- | --- | --- | --- |
+| as it landed | 219 | 0.75 | 63.5 |
+| submitters hold back from 120 ms of delay, not 40 | 251 | 0.69 | 59.5 |
+| and workers wait 40 ms longer for a slow leader | 248 | 0.70 | 60.7 |
+
+The last two had four and five transfers, so **leaderships still move** on these machines. The later threshold has not landed: it needs a second run, and its price in the wait, the query and overload is not known.

@@ -22,3 +22,20 @@ Programs and functions ran on eight of the cores, on the disk, by `bench/program
 The old build's first night was the machine's first work, and touched its memory for the first time.
 
 Deadlines, synced inputs and the pickling of globals thus cost nothing that these rows show. Exports, mounts and slow links were not timed.
+
+## After the first work on speed
+
+`e2210dd9` and `b34efa27` took turns likewise on another such machine, which was less steady: `xargs` varied by 16%. The night had 2M tasks.
+
+| a second | `e2210dd9` | `b34efa27` | CPU a task, old | new |
+| --- | --- | --- | --- | --- |
+| the night, thousands | 201, 245, 249 | 269, 239, 256 | stores 79, 71, 69 µs | 65, 71, 67 |
+| `overwriting`, thousands | 130, 129, 130 | 131, 130, 130 | stores 83, 95, 94 µs | 86, 96, 82 |
+| `all-to-all`, thousands | 75, 60, 60 | 71, 56, 62 | stores 188, 231, 232 µs | 195, 246, 221 |
+| `sort` of 4 kB | 2,410, 2,159, 2,050 | 2,089, 2,012, 1,857 | times `xargs` 1.26, 1.24, 1.16 | 1.27, 1.14, 1.11 |
+| `sort` of 750 kB | 409, 367, 347 | 356, 379, 389 | times `xargs` 0.34, 0.37, 0.32 | 0.30, 0.36, 0.37 |
+| empty functions | not run | 10,751, 12,449, 10,765 | | |
+| a graph; a chain | not run | 5,977, 8,312, 6,029; 467, 399, 506 | | |
+| results of 1 MB; of 100 MB | not run | 435, 493, 427; 5.0, 5.1, 4.4 | | |
+
+The small `sort` was slower in each pair, by 7 to 13%, or by 8% of `xargs` in the median. The functions' medians are 4 to 25% below the first table's, but had no control on this machine, and their interpreters were slower by as much. **Both should be timed again.**
