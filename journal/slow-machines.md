@@ -47,10 +47,12 @@ Before, a writer never left a holder whose frames each came within 200 ms, howev
 
 In the last run one writer still waited for 4.3 s. Its backlog had made all its holders take a second, and the slow one had to take four times that. So a writer now asks only whether the others have caught up.
 With all links at 400 Mbit/s that build ran no task twice, and sent 1.85 bytes for each against 1.76, in 15.4 s against 16.5. The condition on the length of the holder's queue is meant to win those bytes back. Neither of these two changes was measured by itself.
+With both, and with blocks sent in batches, a debug build took 8.8 s against a calm 4.8, and its verdict came after 3.5 s. One writer still stood for 4 s, and the cause was not found. With all links at 400 Mbit/s it ran no task twice, and sent 1.55 bytes for each, against 1.59 without a limit.
 Twelve machines that read one file at once were as quick as before.
 
 ## What is left
 
+- The slow link still costs eight machines 2 to 4 s, nearly all at the start, while the writers have yet to leave its holder. No run on separate machines was made for this entry.
 - One store's link at 20 Mbit/s cost that night 5 s, which is how long its leaderships took to [leave](slow-stores.md). Nothing here changes that.
 - A link that loses 5% of its packets is not slow enough for any of these rules. It cost eight machines about 2 s of 5.5.
 - A link that a stranger's traffic fills counts as busy, and not as slow. Half of a cluster cannot be slow.
