@@ -35,6 +35,8 @@ The verdict goes into the holder's row, and owners treat it as one that the writ
 A reader then asks for the other parts. A writer sends the batch elsewhere after 600 ms, if that holder would need over a second more for what it has been sent.
 Before, a writer never left a holder whose frames each came within 200 ms, however long its queue. Pieces of 256 KiB do that at 100 Mbit/s, and tasks waited for 10 s.
 
+A holder is named when writers on two machines have each had to leave it twice. At first that had to happen within 10 s. But a writer may not meet the holder again until its volumes are full, and the simulator's holder went unnamed. Writers now remember for 80 s.
+
 ## Measured
 
 `bench/wire-bytes --machines 8 --tasks 6000 --seed 11`, on tmpfs and 12 cores of a busy host, in single runs. With eight machines five of the seven others write to the slow holder, so this is harsher than 24.

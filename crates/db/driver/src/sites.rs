@@ -52,6 +52,8 @@ struct Shun {
     length: Duration,
     /// Since when the holder is taken for down, and not only for slow.
     down_since: Option<Instant>,
+    /// Whether an earlier shun had ended not long before.
+    is_relapse: bool,
 }
 
 impl Sites {
@@ -135,14 +137,17 @@ impl Sites {
 
     pub fn shun(&mut self, holder: HolderId, is_down: bool) {
         let down_since = self.down_since(holder).or(is_down.then(Instant::now));
-        self.shunned.retain(|_, shun| shun.since.elapsed() < 2 * shun.length);
-        let length = match self.shunned.get(&holder) {
+        self.shunned.retain(|_, shun| shun.since.elapsed() < 2 * LONGEST_SHUN);
+        // A writer may not get the holder again until its present volumes are full, so a relapse can come late.
+        let last = self.shunned.get(&holder);
+        let is_relapse = last.is_some_and(|shun| shun.is_relapse || shun.since.elapsed() >= shun.length);
+        let length = match last.filter(|shun| shun.since.elapsed() < 2 * shun.length) {
             None => FIRST_SHUN,
             // Many blocks notice one failure.
             Some(shun) if shun.since.elapsed() < shun.length => shun.length,
             Some(shun) => LONGEST_SHUN.min(2 * shun.length),
         };
-        self.shunned.insert(holder, Shun { since: Instant::now(), length, down_since });
+        self.shunned.insert(holder, Shun { since: Instant::now(), length, down_since, is_relapse });
     }
 
     /// Since when a holder that is shunned is taken for down.
@@ -152,7 +157,7 @@ impl Sites {
 
     /// The holders that have been shunned as slow `since`, and not for the first time.
     pub fn relapsed(&self, since: Instant) -> Vec<HolderId> {
-        let has_relapsed = |it: &Shun| it.since > since && it.length > FIRST_SHUN && it.down_since.is_none();
+        let has_relapsed = |it: &Shun| it.since > since && it.is_relapse && it.down_since.is_none();
         self.shunned.iter().filter(|(_, shun)| has_relapsed(shun)).map(|(&holder, _)| holder).collect()
     }
 
