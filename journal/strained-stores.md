@@ -89,5 +89,7 @@ The same sixteen machines ran 6M tasks, once each and unverified, in this order.
 | as it landed | 219 | 0.75 | 63.5 |
 | submitters hold back from 120 ms of delay, not 40 | 251 | 0.69 | 59.5 |
 | and workers wait 40 ms longer for a slow leader | 248 | 0.70 | 60.7 |
+| `ddf19c2d` | 288 | | |
 
-The last two had four and five transfers, so **leaderships still move** on these machines. The later threshold has not landed: it needs a second run, and its price in the wait, the query and overload is not known.
+**So `ddf19c2d`'s rate is not won back.** The hypervisor withheld 58, 44, 40 and 25 µs a task from the stores in these runs, which follows their order and may be the host's doing. The stores took 107, 97, 98 and 93 µs, and sent 0.54, 0.50, 0.51 and 0.58 packets.
+The runs had 11, 4, 5 and 4 transfers, so **leaderships still move**; the first run's were all for starvation. The later threshold has not landed: it needs a second run, and its price in the wait, the query and overload is not known.
