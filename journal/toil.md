@@ -1,6 +1,6 @@
 # An entry is bounded by what it really costs
 
-This follows [rows and dispatch at size](rows-and-dispatch-at-size.md), and changes [the sizes of entries](overload.md). All runs are of release builds, once each, on eight cores that were shared with builds, at loads of 50 to 150 on 32 cores.
+This follows [rows and dispatch at size](rows-and-dispatch-at-size.md), and changes [the sizes of entries](overload.md). All runs are of release builds, once each, on eight cores that were shared with builds, at loads of 20 to 150 on 32 cores.
 So a run that passes says more than one that fails.
 
 **First, the earlier fixes,** which had never been timed on a release build:
@@ -41,10 +41,11 @@ Three smaller rules go with that. A poll counts toil, and not bytes. Other parti
 | eased entries alone | 100 | 48 | 8.4; 5.5 | 1,246 |
 | and wide dooms as chores, with packing behind them | 57 | 0 | 2.0; 1.1 | 1,264 |
 | and listing without unpacking | 111 | 0 | 3.0; 1.9 | 1,066 |
+| the same again | 20 to 50 | 0 | 0.5; 1.4 | 1,199 |
 
 The first guess, that the thread was the only cause, was wrong. With four million tasks under 400M on quiet cores, eased entries had no rerun, but writes were *refused* for 3.5 s, since the stores reached 1,055 MiB.
 The next step brought that to 693. A doom that went breadth first had a message for every task in the queue at once. As a chore it goes depth first.
-The last two runs had 6 and 19 changes of leader. Those that were logged with a reason were handovers from stores that stuttered, with pauses of 150 ms in the first. No quiet run has shown whether the job causes any.
+The third and fourth runs had 6 and 19 changes of leader. Those that were logged with a reason were handovers from stores that stuttered, with pauses of 150 ms in the first. The calmer fifth run had none.
 
 ## All-to-all mail under 400M
 
@@ -61,7 +62,7 @@ Memory rose with the mail that was *saved*, which more checkpoints made worse. A
 ## The leads
 
 - When a task with ten million followers ended, under 2G, the longest write took 0.9 s, and nothing ran again.
-- `hot-receiver` of four million had no election in its first three million tasks, at a load of 144. But 3,636 tasks ran again, and workers often got no answer. Its batches could fill the queue in which reports waited, so they got their own. That was not timed again, nor was the job's end reached.
+- `hot-receiver` of four million had no election in its first three million tasks, at a load of 144. But 3,636 tasks ran again, and workers often got no answer. Its batches could fill the queue in which reports waited, so they got their own. At a load of 20 the whole job then took 59 s, with no rerun or election, and the longest write took 0.7 s. The old build was not run at that load, so the queue's own gain is not known.
 
 ## What stands in the way
 

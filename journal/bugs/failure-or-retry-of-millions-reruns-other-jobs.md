@@ -6,6 +6,6 @@
 
 **Cause,** as read at that commit. From reading, and a flat profile of unpacking and packing. `EFFORT_AN_ENTRY` (`crates/db/engine/src/txn/mod.rs:27`) takes 32,768 rows for 10 ms. `doom` and `continue_retry` (`scheduler/src/tasks/graph.rs:65`, `parts.rs:36`) must also unpack and pack those rows' pages, on all replicas of a thread at once. Batches from other partitions have no budget at all, and share a queue with the leases' renewals. Charge unpacked bytes to the entry's budget, and let renewals pass.
 
-**Fix.** [Entries are bounded by their toil](../toil.md). Ticks no longer work on a backlog, a wide graph is skipped depth first, a sweep packs behind that work, and a search for failed tasks leaves no page unpacked. In two runs on busy cores nothing ran again, and the longest write took 2 and 3 s.
+**Fix.** [Entries are bounded by their toil](../toil.md). Ticks no longer work on a backlog, a wide graph is skipped depth first, a sweep packs behind that work, and a search for failed tasks leaves no page unpacked. In three runs nothing ran again. The longest write took 1.4 s in the calmest, and 2 and 3 s in the others.
 
 **Tests.** `a_heartbeat_passes_the_skipping_of_many_tasks_however_many_ticks_are_in_flight` among the replicas' scenarios, and `a_wide_graph_is_skipped_without_a_queue_of_messages` and `a_search_for_failed_tasks_leaves_no_page_unpacked` among the kernel's.
