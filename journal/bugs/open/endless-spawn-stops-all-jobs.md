@@ -6,4 +6,4 @@
 
 **Cause,** as read at that commit. `db/store/src/pressure.rs` refuses everybody alike, and nothing bounds one job's waiting tasks. Stop the job that has grown most.
 
-**A fix, not yet tried with the script.** Each entry says how much disk is left. If a task spawns while its job's unfinished tasks take more than that, the job's remaining tasks fail. `a_job_that_spawns_while_its_tasks_take_more_disk_than_is_left_fails` tests the rule, but nothing yet shows that it acts early enough on a small disk. [The script](../../../checks/known/assorted/endless-spawn-stops-all-jobs.py) shows it.
+**Not fixed** as far as its script shows. **A fix, not yet tried with the script.** Each entry says how much disk is left. If a task spawns while its job's unfinished tasks take more than that, the job's remaining tasks fail. `a_job_that_spawns_while_its_tasks_take_more_disk_than_is_left_fails` tests the rule, but nothing yet shows that it acts early enough on a small disk. [The script](../../../checks/known/assorted/endless-spawn-stops-all-jobs.py) shows it.

@@ -10,4 +10,4 @@ When 1,500 tasks each send to 1,500 others, a store can take twice its memory li
 
 **Likely cause.** It was not traced. A guess is that each pair of partitions may have 16 MiB on its way, whatever the limit.
 
-**Narrowed.** [Full bags lay 80 to a leaf](../../toil.md), so all mail was always in use. With small leaves and a slower intake, the stores peaked at 494, 499 and 562 MiB. That is still over a quarter above the limit, and so near the script's bound that it may or may not show.
+**Not fixed** as far as its script shows. **Narrowed.** [Full bags lay 80 to a leaf](../../toil.md), so all mail was always in use. With small leaves and a slower intake, the stores peaked at 494, 499 and 562 MiB. That is still over a quarter above the limit, and so near the script's bound that it may or may not show.
