@@ -131,3 +131,48 @@ Of the eleven, B7 has left the list since, and F1 and J62 have joined it. D25 lo
 The simulator now runs programs in one story, but in no sweep, and it runs no functions. To get the verdict, repeat the run that failed:
 
     scripts/check histories --scenarios mixed --stores 5 --seed 141001 --rate 500
+
+## The changes from `58d79661` to `ab653df7`
+
+A model that wrote none of them reviewed every change to an existing test, check, mock or known issue's script. **It ran nothing.**
+
+### Slots, now that a task saves without them
+
+**Promise 4 and "no worker was ever over its slots" are still enforced.** The scheduler's `check_sessions`, the cut's `check_capacity`, the operator's and the trials' query, and the audit's `Overfull` and `ShortSleep` are unchanged.
+The rows count a saving task until its report. The task that runs in its place shows as `reserved`, so the query does not see that one.
+
+**The times that `verify` judges are honest for the sleep and the reads.** `Attempt::vacate` stops the stopwatch before the slots go, and only once `sleep_ms` has passed.
+But `ended_at` of a `sim` task now comes before it derives, hashes and saves its large outputs. A program makes its bytes inside its slots. So "verified" no longer bounds the tasks that a worker has under way, and a figure should say so.
+
+### Looser
+
+| test | what it lets pass | what would make it as strict |
+| --- | --- | --- |
+| The simulator's `checks/leases.rs` | It had to change. But it takes the ledger's word that a task has vacated, and any number may. Only two stories and a unit test count them, and no sweep | Give `vacated` the bytes and the time worked. Demand the whole sleep, and one task or bytes within what the process has lately saved |
+| `giants.rs` (not listed by its author) | It draws among four kinds of job, not three. The eight seeds tell other stories, and the old kinds get a quarter fewer turns | Run the throng beside the old draw, or sweep 11 seeds |
+| The new slow holder's story | Its limit rose from 8 s to 12 s after it took 8.5 s, and one job became three before the holder is named. The deleted script allowed the healthy time plus 8 s, or three times it. Any holder's name passes. It was not run without the fix | Time the reads with that holder dead, and use the script's rule. Assert the name, and a time by which it appears |
+| The new blind worker's story | The sound machines may idle for about 5 s, as in the script. But the job took 70 s for 40, and **the cause is not known**. The story now excuses 40 tasks, on a worker of 16 slots, for up to 300 s | Find the cause. Assert that the tasks left at 45 s have all been on the blind worker, and bound the job's end |
+| The new scatter story | Its bound was 80% in `339a7a6b`, and became 42% once 53% was measured. That still tells passing from none (29%), but half of the gain may go. Its author did not run it again | Demand 50%, since the story is deterministic, and run format 14 beside it |
+| `mail.rs`, `large_jobs.rs`, `blocks_arrive_on_a_page...` | For format 15 they are as strict or stricter. Format 14's budget of an entry, and its blocks' alignment, have lost these tests | Run the old bodies in format 14 too |
+
+The slow holder's two changes and the blind worker's one were made to a fault test after it had failed, which the rules forbid unless the test was wrong. That was not shown.
+
+### As strict
+
+- `node settle` in `whole_backups.rs`. The old test was wrong: the manual already said that this command waits for the raised numbers. Every assertion stays.
+- The walk in `investigating.rs` has one more fault, and the backlog's chains keep their 60% and their eight partitions.
+- The driver's mock counts blocks, as it did in effect. The holder's mock disk copies, which is stricter. The simulator's links act only where a story sets a speed.
+- The tables that `references.rs` adds own no content. The rest only follows new fields and names.
+
+### The deleted scripts
+
+Each of the 17, and the narrowed `large-imported-object-is-two`, has a test that its journal entry names, and all those tests exist. These parts have none:
+
+- **The real examination of a machine** (`sandbox/src/examination.rs`). The tests for a hung disk, a failing disk, a cancellation and a lack of process ids replace it with a mock, or match a phrase. All would pass if it always answered `Ok`. Bring back those four scripts as checks that must pass.
+- `hung-scratch-keeps-its-tasks-for-ever`: the story has no sound worker, so it never shows that the job ends.
+- `cancel-hangs-beside-a-hung-disk`: the script wanted `job cancel --timeout 5` to return or give up. The story allows the library 20 s.
+- `sound-readers-wait-for-a-slow-holder` with `CROWD=1`: a sharer is tested when cut off, but not when slow.
+- `failure-or-retry-of-millions-reruns-other-jobs`: no test has a heartbeat pass a large `job retry`.
+- `crowd-of-readers-swells-a-holder`: the tests show that readers share a block, but none measures a holder's memory. Readers of different blocks are bounded only for each connection.
+
+`checks/known/limits/rig.py` is left without a script.
