@@ -219,6 +219,7 @@ pub(crate) trait Hosted: Send + Sync {
     fn alerts(&self, tables: &dyn Any) -> Vec<Alert>;
     fn check(&self, tables: &dyn Any, system: &System) -> Result<(), String>;
     fn census(&self, tables: &dyn Any) -> Vec<(&'static str, usize)>;
+    fn passing(&self) -> &'static [&'static str];
 }
 
 struct Host<T, S: Service> {
@@ -323,5 +324,9 @@ impl<T: 'static, S: Service> Hosted for Host<T, S> {
 
     fn census(&self, tables: &dyn Any) -> Vec<(&'static str, usize)> {
         self.find(tables).census()
+    }
+
+    fn passing(&self) -> &'static [&'static str] {
+        S::PASSING
     }
 }

@@ -58,6 +58,9 @@ pub trait Service: Sized + 'static {
         Ok(())
     }
 
+    /// The kinds in the [census](Self::census) that come and go in a cluster that nobody has used. They keep no restore out.
+    const PASSING: &[&str] = &[];
+
     /// Counts the rows of each kind of which none may be left once clients have deleted all that they made.
     fn census(&self) -> Vec<(&'static str, usize)> {
         Vec::new()

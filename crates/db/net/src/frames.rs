@@ -6,6 +6,7 @@
 //! Blocks travel as [cargo](crate::cargo). Any other frame that ends in a long string of bytes is received into a buffer of
 //! its own, which that string then shares.
 
+use crate::FrameError;
 use crate::cargo::{self, Arriving, HAS_CARGO};
 use bytes::Bytes;
 use serde::Serialize;
@@ -14,7 +15,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::time::Duration;
-use tablestack_wire::codec::{self, DecodeError};
+use tablestack_wire::codec;
 use tablestack_wire::frames::{Response, Tell};
 use tablestack_wire::limits::{BLOCK_ALIGNMENT, BLOCK_BYTES, MAX_FRAME_BYTES};
 use tablestack_wire::{Stamp, shared};
@@ -32,22 +33,6 @@ const BLOCK_SIZES: std::ops::RangeInclusive<usize> = 16 << 10..=BLOCK_BYTES;
 const BEFORE_BLOCK_BYTES: usize = 160;
 /// Progress is told whenever so much time has been spent waiting for the rest of frames.
 const PROGRESS_EVERY: Duration = Duration::from_millis(200);
-
-#[derive(Debug, thiserror::Error)]
-pub enum FrameError {
-    #[error("the connection was closed")]
-    Closed,
-    #[error("the connection failed: {0}")]
-    Io(#[from] io::Error),
-    #[error("a frame of {0} bytes is too large")]
-    TooLarge(usize),
-    #[error("a frame arrives too slowly")]
-    TooSlow,
-    #[error("a frame does not match its checksum")]
-    Damaged,
-    #[error("a frame cannot be decoded: {0}")]
-    Undecodable(DecodeError),
-}
 
 /// Appends one frame to `buffer`, or nothing if it is too large.
 pub fn append_frame<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) -> Result<(), FrameError> {

@@ -7,8 +7,8 @@
 //!
 //! The modules, from the bottom up:
 //!
-//! - [`private`] writes secret files, `descriptors` shares out file descriptors, and `cargo`, `frames` and `writer` turn values
-//!   into a stream and back.
+//! - [`private`] writes secret files, `descriptors` shares out file descriptors, and `frame_error`, `cargo`, `frames` and
+//!   `writer` turn values into a stream and back.
 //! - `certificate` reads a credential, `access` is the file that holds one, and `authority` issues those.
 //! - `standstill`, `lobby` and `gate` bound the connections, and `tls` makes them, of a `socket`, its `trains`, a `stream` and `local`.
 
@@ -17,6 +17,7 @@ mod authority;
 mod cargo;
 mod certificate;
 mod descriptors;
+mod frame_error;
 mod frames;
 mod gate;
 mod lobby;
@@ -32,13 +33,14 @@ mod writer;
 pub use access::{Access, AccessError};
 pub use authority::Authority;
 pub use descriptors::{most_kept_files, most_kept_links};
-pub use frames::{FrameError, FrameReader, append_frame};
+pub use frame_error::FrameError;
+pub use frames::{FrameReader, append_frame};
 pub use gate::{Allowance, Budget, Gate, Pass, QueryFiles};
 pub use lobby::{Lobby, Seat};
 pub use standstill::{Traffic, Watched};
+pub use stream::{Reader, Writer};
 pub use tablestack_wire::roles::{Credential, Right, Role};
 pub use tls::{
-    Acceptor, ConnectError, Connection, Connector, Reader, Service, Writer, keep_close_watch, keep_watch,
-    password_acceptor,
+    Acceptor, ConnectError, Connection, Connector, Service, keep_close_watch, keep_watch, password_acceptor,
 };
 pub use writer::{FrameWriter, Frames};

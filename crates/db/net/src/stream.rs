@@ -1,16 +1,20 @@
 //! What carries a connection's frames: TLS, or a [local](crate::local) socket.
 
 use crate::socket::Socket;
+use crate::{FrameReader, FrameWriter};
 use socket2::SockRef;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf, ReadHalf, WriteHalf};
 use tokio::net::{TcpStream, UnixStream};
 use tokio_rustls::TlsStream;
 
 /// TLS encrypts at least so much for one system call.
 pub(crate) const LEAST_SEND_BYTES: usize = 64 << 10;
+
+pub type Reader = FrameReader<ReadHalf<Stream>>;
+pub type Writer = FrameWriter<WriteHalf<Stream>>;
 
 #[allow(clippy::large_enum_variant, reason = "nearly all are TLS, and a box would cost each a cache miss")]
 pub enum Stream {

@@ -8,7 +8,7 @@
 use crate::certificate::{credential_in, server_name};
 use crate::local::{Secrets, may_be_near};
 use crate::socket::Socket;
-use crate::stream::{LEAST_SEND_BYTES, Stream};
+use crate::stream::{LEAST_SEND_BYTES, Reader, Stream, Writer};
 use crate::trains::Trains;
 use crate::{Access, AccessError, Credential, FrameError, FrameReader, FrameWriter, Gate, Pass, Right, Role};
 use rustls::crypto::ring::{cipher_suite, kx_group};
@@ -24,7 +24,6 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_wire::{FORMAT_VERSION, Format, NodeId, Refusal};
-use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -43,9 +42,6 @@ const LOCAL: &[u8] = b"/local";
 static CHEAPEST_EXCHANGE: &[&dyn SupportedKxGroup] = &[kx_group::X25519];
 static ALL_EXCHANGES: &[&dyn SupportedKxGroup] =
     &[kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
-
-pub type Reader = FrameReader<ReadHalf<Stream>>;
-pub type Writer = FrameWriter<WriteHalf<Stream>>;
 
 /// What a connection to a store is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,8 @@
 //! Sending frames.
 
+use crate::FrameError;
 use crate::cargo::{CARGO_BYTES, HAS_CARGO, MOST_BLOCKS, append_head};
-use crate::frames::{FrameError, HEADER_BYTES, append_frame, encode_header, make_if_missing};
+use crate::frames::{HEADER_BYTES, append_frame, encode_header, make_if_missing};
 use bytes::Bytes;
 use serde::Serialize;
 use std::io::{self, IoSlice};

@@ -12,6 +12,9 @@ use tablestack_tables::Shared;
 /// The tasks that have leases, and the state that each should be in.
 type Leased = BTreeMap<(JobId, TaskNumber), TaskState>;
 
+/// Idle workers too are sent from one partition to another.
+pub(crate) const DRAINING_SESSIONS: &str = "draining sessions";
+
 impl Scheduler {
     pub(crate) fn check_all(&self) -> Result<(), String> {
         let leased = self.check_sessions()?;
@@ -56,7 +59,7 @@ impl Scheduler {
             ("referred tasks", self.referrals.waiting()),
             ("leases", sessions().map(|session| session.leases.len()).sum()),
             ("staged parts of effects", self.staged.parts()),
-            ("draining sessions", sessions().filter(|session| session.draining).count()),
+            (DRAINING_SESSIONS, sessions().filter(|session| session.draining).count()),
         ]
     }
 

@@ -144,6 +144,8 @@ impl Service for Scheduler {
         self.check_all()
     }
 
+    const PASSING: &[&str] = &[crate::invariants::DRAINING_SESSIONS];
+
     fn census(&self) -> Vec<(&'static str, usize)> {
         self.count_rows()
     }

@@ -121,7 +121,10 @@ impl Database {
         {
             // Another restore may have finished since the caller checked, and this one could then never end.
             ensure(self.map().impositions.is_empty(), BackupRefusal::NotNew)?;
-            let mut rows = self.application.services.iter().flat_map(|it| it.census(self.tables.as_ref()));
+            let mut rows = self.application.services.iter().flat_map(|service| {
+                let passing = if self.txn.format().has::<15>() { service.passing() } else { &[] };
+                service.census(self.tables.as_ref()).into_iter().filter(|(kind, _)| !passing.contains(kind))
+            });
             if let Some((kind, _)) = rows.find(|&(_, count)| count > 0) {
                 return Err(BackupRefusal::NotEmpty(self.here(), kind.into()).into());
             }

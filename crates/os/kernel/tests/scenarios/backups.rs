@@ -7,8 +7,9 @@ use tablestack_protocol::backup::{
 };
 use tablestack_protocol::cluster::FolderId;
 use tablestack_protocol::content::NewContent;
+use tablestack_protocol::exchange::{Exchange, Opening, Worker};
 use tablestack_protocol::files::Transact;
-use tablestack_protocol::{NodeId, Refusal, codec};
+use tablestack_protocol::{NodeId, Refusal, SessionId, Time, WorkerId, codec};
 
 impl Farm {
     /// Makes a small file and a large one, and returns their names.
@@ -100,4 +101,27 @@ fn only_the_latest_plan_of_a_cluster_that_has_stayed_closed_is_committed() {
     let third = plan(scenario);
     (0..2).for_each(|_| _ = scenario.call(MAP, third.clone()).unwrap());
     assert_eq!(scenario.call(MAP, CloseForRestore::Reopen(u64::MAX)), Err(Refusal::Restoring));
+}
+
+#[test]
+fn an_idle_worker_on_its_way_to_another_partition_keeps_no_restore_out() {
+    let mut scenario = Scenario::new(2);
+    let worker = Worker { name: "idle".into(), node: "node".into(), slots: 1, equipment: Default::default() };
+    let exchange = Exchange {
+        session: SessionId { worker: WorkerId(0), stay: 1 },
+        opening: Some(Opening { worker, at: Time(1) }),
+        lent: 1,
+        reserve: 0,
+        leaving: false,
+        goes_on: false,
+        resend_from: None,
+        renewals: 0,
+        reports: vec![],
+        lent_amounts: Default::default(),
+        widest_elsewhere: 0,
+    };
+    scenario.call(1, exchange.clone()).unwrap();
+    scenario.call(1, Exchange { opening: None, leaving: true, goes_on: true, ..exchange }).unwrap();
+    assert!(scenario.databases[1].census().contains(&("draining sessions", 1)));
+    scenario.call(1, CloseForRestore::Check).unwrap();
 }
