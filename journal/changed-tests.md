@@ -176,3 +176,5 @@ Each of the 17, and the narrowed `large-imported-object-is-two`, has a test that
 - `crowd-of-readers-swells-a-holder`: the tests show that readers share a block, but none measures a holder's memory. Readers of different blocks are bounded only for each connection.
 
 `checks/known/limits/rig.py` is left without a script.
+
+Of these remedies, the giants now have 11 seeds, and the unused rig is deleted. The scatter's bound stays at 42%, since the merged code reaches 49. The others are not applied.

@@ -159,7 +159,7 @@ fn a_lone_worker_is_not_passed_round_with_part_of_its_memory_behind_it() {
 
 #[test]
 fn what_is_too_large_is_split_or_fails_alone() {
-    sweep(8, Scenario::with_giants);
+    sweep(11, Scenario::with_giants);
 }
 
 #[test]

@@ -244,7 +244,9 @@ impl Segments {
             punch(&file, dead_from..span.range().start.min(end)).at(&path)?;
             dead_from = dead_from.max(span.range().end);
         }
-        punch(&file, dead_from..end).at(&path)
+        punch(&file, dead_from..end).at(&path)?;
+        // A hole can move the map of the live bytes. Another descriptor leaves any lost write for the writer to hear of.
+        File::open(&path).as_ref().unwrap_or(&file).sync_all().at(&path)
     }
 
     pub fn disk_bytes(&self) -> Result<u64> {

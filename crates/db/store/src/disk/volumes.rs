@@ -111,7 +111,11 @@ impl Disk for VolumeFiles {
     fn punch(&self, volume: VolumeId, ranges: Vec<Range<u32>>) -> Pending<'_, ()> {
         self.on_thread(move |folder| {
             let file = OpenOptions::new().write(true).open(folder.path_of(volume));
-            if_found(file.and_then(|file| ranges.into_iter().try_for_each(|range| punch(&file, range))))
+            if_found(file.and_then(|file| {
+                ranges.into_iter().try_for_each(|range| punch(&file, range))?;
+                // A hole can move the map of the file's other bytes. Without a journal, a power cut would then lose them.
+                file.sync_all()
+            }))
         })
     }
 
