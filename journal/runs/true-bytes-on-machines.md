@@ -142,7 +142,7 @@ These are single runs of `bytes`, on an earlier cluster whose machines lost 13 t
 
 ## 240 machines
 
-Nine stores had 8 cores each, and 18 partitions. In a cluster of this size the tunnel cost about half as much again for each byte, so even 32 of its machines were half as fast as those above. Each run is single, and the first two were not verified.
+Nine stores had 8 cores each, and 18 partitions. Even 32 of this cluster's machines were half as fast as those above. Its tunnel cost a third more for each byte, and its hypervisors took three times as much, which may not be the whole cause. Each run is single, and the first two were not verified.
 
 | `bytes` | tasks | s: 90% of the machines; the last | tasks a second and machine | sent for each byte | read locally | idle | reruns |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -151,7 +151,7 @@ Nine stores had 8 cores each, and 18 partitions. In a cluster of this size the t
 
 So a machine makes 1.17 times as much in the larger run, or 1.10 up to the 90%. One and the same machine was last in both. But the machines idle far more than in the small cluster, so this shows only that 240 are no worse than 32 on this test bed.
 
-**The night did not fit.** At this cluster's rate, 40 million tasks would have taken 530 core-hours, and left too little for the runs among sick machines. We let no new job begin after twelve minutes.
+**The night did not fit.** At this cluster's rate, 40 million tasks would have taken over 500 core-hours, and left too little for the runs among sick machines. We let no new job begin after twelve minutes.
 Every second machine submitted jobs of 20,834 tasks, one after another. While its next job ran, it verified the last one, read back all its remaining files, and deleted them.
 
 | | |
