@@ -45,3 +45,28 @@ impl Locks {
         both.is_some_and(|(ours, named)| (ours.dev(), ours.ino()) == (named.dev(), named.ino()))
     }
 }
+
+impl Drop for Locks {
+    /// Closing is not enough: a child that another thread is starting shares the locks until it runs its program.
+    fn drop(&mut self) {
+        let all = libc::flock { l_type: libc::F_UNLCK as _, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
+        let _ = fcntl(&self.0, FcntlArg::F_OFD_SETLK(&all));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dropped_locks_are_free_though_a_child_still_has_their_descriptor() {
+        let cache = tempfile::tempdir().unwrap();
+        std::fs::create_dir(cache.path().join("private")).unwrap();
+        let [first, second] = [(); 2].map(|()| Locks::of(cache.path()).unwrap());
+        let _inherited = first.0.try_clone().unwrap();
+        assert!(first.set("name", Lock::Shared).unwrap());
+        assert!(!second.set("name", Lock::Exclusive).unwrap());
+        drop(first);
+        assert!(second.set("name", Lock::Exclusive).unwrap());
+    }
+}

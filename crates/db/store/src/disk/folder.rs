@@ -70,7 +70,14 @@ pub struct Folder {
     /// What was last read or written, from which they are mended. A lock is held while its file is written.
     identity: Mutex<Option<Identity>>,
     map: Mutex<Option<ClusterMap>>,
-    _lock: File,
+    lock: File,
+}
+
+impl Drop for Folder {
+    /// Closing is not enough: a child that another thread is starting shares the lock until it runs its program.
+    fn drop(&mut self) {
+        let _ = self.lock.unlock();
+    }
 }
 
 impl Folder {
@@ -84,12 +91,9 @@ impl Folder {
         let lock = File::open(path).at(path)?;
         let (identity, map) = Default::default();
         match lock.try_lock() {
-            Ok(()) => private::sync_tree(path).at(path).map(|()| Folder {
-                path: path.into(),
-                identity,
-                map,
-                _lock: lock,
-            }),
+            Ok(()) => {
+                private::sync_tree(path).at(path).map(|()| Folder { path: path.into(), identity, map, lock })
+            }
             Err(TryLockError::WouldBlock) => Err(StoreError::FolderInUse(path.into())),
             Err(TryLockError::Error(error)) => Err(error).at(path),
         }
@@ -337,4 +341,19 @@ fn may_exist(path: &Path) -> bool {
 /// The copy ends at the first bad sector.
 fn copy_what_can_be_read(from: &Path, to: &Path) -> io::Result<()> {
     fs::copy(from, to).map(drop).or_else(|error| if is_unreadable(&error) { Ok(()) } else { Err(error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dropped_folder_is_free_though_a_child_still_has_its_descriptor() {
+        let data = tempfile::tempdir().unwrap();
+        let folder = Folder::lock(data.path()).unwrap();
+        let _inherited = folder.lock.try_clone().unwrap();
+        assert!(matches!(Folder::lock(data.path()), Err(StoreError::FolderInUse(_))));
+        drop(folder);
+        Folder::lock(data.path()).unwrap();
+    }
 }
