@@ -120,8 +120,8 @@ class Mounts:
 class Functions:
     """Runs one Python program after another, with the old package at first."""
 
-    def __init__(self, cluster):
-        self.cluster, self.env, self.turns = cluster, WITH_OLD_PACKAGE, []
+    def __init__(self, cluster, env=WITH_OLD_PACKAGE):
+        self.cluster, self.env, self.turns = cluster, env, []
 
     def run(self, *arguments, on=None):
         env = os.environ | {"TABLESTACK_CLUSTER": str((on or self.cluster).access)} | self.env
@@ -174,6 +174,8 @@ def test_striped_holders_mounts_and_functions_work_through_a_rolling_upgrade(uns
         backed_up.extend([mounts.turns.copy(), functions.turns.copy()])
         cluster.run("backup", backup)
         cluster.program = TABLESTACK
+        # The runbook upgrades the workers first, but a user may have been quicker.
+        Functions(cluster, env={}).run("graph", "early")
         # Each kind of process works for a while beside one of its own kind that is older.
         for nodes in cluster.stores, holders, cluster.workers:
             for some in nodes[: len(nodes) // 2], nodes[len(nodes) // 2 :]:

@@ -91,6 +91,9 @@ struct Arguments {
     /// Has the lost stores go on with empty disks, and later gives one its old disk back
     #[arg(long, requires = "unsafe_recovery")]
     undone: bool,
+    /// Lets no checkpoint come due
+    #[arg(long, requires = "undone")]
+    whole_logs: bool,
     /// Also keeps stores away, excuses them within a second, and harms disks at each step of that
     #[arg(long, conflicts_with_all = ["overload", "stutter", "lone_stutter", "retired"])]
     absences: bool,
@@ -148,6 +151,7 @@ fn main() -> ExitCode {
         retired,
         twins,
         undone,
+        whole_logs,
         absences,
         zones,
         laggards,
@@ -180,7 +184,11 @@ fn main() -> ExitCode {
     let draw = |seed| if old_disks { draw(seed).with_old_disks() } else { draw(seed) };
     let draw = |seed| if retired { draw(seed).with_retired() } else { draw(seed) };
     let draw = |seed| if twins { draw(seed).with_twins() } else { draw(seed) };
-    let draw = |seed| if undone { draw(seed).with_undone() } else { draw(seed) };
+    let draw = |seed| match (undone, whole_logs) {
+        (_, true) => draw(seed).with_undone_and_whole_logs(),
+        (true, _) => draw(seed).with_undone(),
+        _ => draw(seed),
+    };
     let draw = |seed| if giants { draw(seed).with_giants() } else { draw(seed) };
     let draw = |seed| if laggards { draw(seed).with_laggards() } else { draw(seed) };
     let draw = |seed| if zones { draw(seed).with_zones() } else { draw(seed) };

@@ -323,6 +323,7 @@ impl Scenario {
             (self.retired, " --retired"),
             (self.twins, " --twins"),
             (self.undone, " --undone"),
+            (self.has_whole_logs(), " --whole-logs"),
             (self.zones, " --zones"),
             (self.laggards, " --laggards"),
             (self.is_raised(), " --raise"),

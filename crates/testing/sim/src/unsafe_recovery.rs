@@ -28,6 +28,8 @@ pub const DELIBERATION: Duration = Duration::from_secs(7);
 /// Longer than an idle loan lasts.
 const LOANS_END: Duration = Duration::from_secs(45);
 
+const NEVER: Duration = Duration::from_secs(3600);
+
 impl Scenario {
     pub fn with_unsafe_recovery(self) -> Scenario {
         let replicas = self.replicas.max(3);
@@ -43,11 +45,15 @@ impl Scenario {
 
     /// No checkpoint comes due. A leader that sent one would overwrite the undone entries, whether or not they were set aside.
     pub fn with_undone_and_whole_logs(self) -> Scenario {
-        let (mut scenario, never) = (self.with_undone(), Duration::from_secs(3600));
+        let mut scenario = self.with_undone();
         let config = &mut scenario.config;
-        (config.checkpoint_interval, config.checkpoint_idle, config.checkpoint_busy) = (never, never, never);
+        (config.checkpoint_interval, config.checkpoint_idle, config.checkpoint_busy) = (NEVER, NEVER, NEVER);
         config.checkpoint_bytes = 1 << 30;
         scenario
+    }
+
+    pub(crate) fn has_whole_logs(&self) -> bool {
+        self.undone && self.config.checkpoint_busy == NEVER
     }
 }
 

@@ -13,7 +13,7 @@ use tablestack_protocol::procedure::{Answer, Read};
 use tablestack_protocol::volumes::{
     OpenVolume, OpenedVolume, Place, Placed, Secret, Span, TouchVolumes, VolumeId,
 };
-use tablestack_protocol::{HolderId, NodeId, Refusal, codec};
+use tablestack_protocol::{Format, HolderId, NodeId, Refusal, codec};
 
 pub const OWNER: usize = 1;
 pub const SECRET: Secret = Secret(7);
@@ -94,6 +94,15 @@ impl Farm {
     /// Each holder is in a zone of its own.
     pub fn of(count: u128) -> Farm {
         Farm::new((0..count).map(|number| beat(number, number)))
+    }
+
+    /// As before `tablestack upgrade`.
+    pub fn under(mut self, format: Format) -> Farm {
+        for at in [MAP, OWNER] {
+            let header = Header { format, ticks: 0, ..*self.scenario.databases[at].header() };
+            self.scenario.entry_with(at, header, Vec::<Call>::new());
+        }
+        self
     }
 
     pub fn add(&mut self, holders: impl IntoIterator<Item = Heartbeat>) {

@@ -180,6 +180,32 @@ fn a_leap_of_the_clocks_ages_neither_lineage_nor_history() {
 }
 
 #[test]
+fn ticks_age_lineage_and_history() {
+    let mut world = World::run_tasks(1, &function());
+    while !world.files.is_empty() {
+        world.disturb();
+    }
+    world.rest(Duration::from_secs(1));
+    let counts = |world: &World| {
+        let minutes = world.scenario.databases.iter().flat_map(|it| it.os().scheduler.past.minutes.iter());
+        (world.recorded().len(), minutes.map(|(_, used)| used.done).sum::<u64>())
+    };
+    let (margin, day) = (Duration::from_secs(600), Duration::from_secs(24 * 3600));
+    let pass = |world: &mut World, at_once: Duration| {
+        ALL.into_iter().for_each(|at| world.wait(at, at_once - margin));
+        let before = counts(world);
+        for at in [ALL; 1200].concat() {
+            world.scenario.leap(at, Duration::from_secs(1));
+            world.scenario.drain(&ALL);
+        }
+        (before, counts(world))
+    };
+    let all = (TASKS as usize, u64::from(TASKS));
+    assert_eq!(pass(&mut world, KEPT_FOR), (all, (0, all.1)));
+    assert_eq!(pass(&mut world, 62 * day - KEPT_FOR - margin), ((0, all.1), (0, 0)));
+}
+
+#[test]
 fn a_record_stays_while_a_file_descends_from_it_and_then_goes() {
     for seed in 0..20 {
         let format = if seed % 4 == 0 { Format(14) } else { Format::CURRENT };

@@ -12,7 +12,7 @@ use tablestack_protocol::membership::{MapRefusal, TendMap};
 use tablestack_protocol::procedure::Invocation;
 use tablestack_protocol::roles::{Credential, Role};
 use tablestack_protocol::volumes::OpenVolume;
-use tablestack_protocol::{HolderId, NodeId, Refusal};
+use tablestack_protocol::{Format, HolderId, NodeId, Refusal};
 
 impl Farm {
     fn draw(&mut self, wishes: OpenVolume) -> BTreeSet<HolderId> {
@@ -83,20 +83,22 @@ fn stores_take_a_copy_only_where_the_holders_alone_would_be_less_safe() {
 
 #[test]
 fn a_writer_can_shun_a_minority_that_is_down_and_avoid_only_what_costs_nothing() {
-    let mut farm = Farm::of(3);
-    let all = Vec::from_iter(farm.draw(OpenVolume::default()));
-    let shun = |count: usize| OpenVolume {
-        shun: all[..count].to_vec(),
-        down: all[..count].to_vec(),
-        ..OpenVolume::default()
-    };
-    let avoid = OpenVolume { avoid: all.clone(), ..OpenVolume::default() };
-    assert_eq!(Vec::from_iter(farm.draw(shun(1))), all[1..]);
-    assert_eq!(Vec::from_iter(farm.draw(shun(2))), all[1..], "the one that failed last stays out");
-    farm.add([beat(3, 3), beat(4, 4)]);
-    assert_eq!(farm.draw(avoid.clone()).len(), 3);
-    farm.add([beat(5, 5)]);
-    assert!(farm.draw(avoid).iter().all(|holder| !all.contains(holder)));
+    for format in [Format(14), Format::CURRENT] {
+        let mut farm = Farm::of(3).under(format);
+        let all = Vec::from_iter(farm.draw(OpenVolume::default()));
+        let shun = |count: usize| OpenVolume {
+            shun: all[..count].to_vec(),
+            down: if format.has::<15>() { all[..count].to_vec() } else { Vec::new() },
+            ..OpenVolume::default()
+        };
+        let avoid = OpenVolume { avoid: all.clone(), ..OpenVolume::default() };
+        assert_eq!(Vec::from_iter(farm.draw(shun(1))), all[1..]);
+        assert_eq!(Vec::from_iter(farm.draw(shun(2))), all[1..], "the one that failed last stays out");
+        farm.add([beat(3, 3), beat(4, 4)]);
+        assert_eq!(farm.draw(avoid.clone()).len(), 3);
+        farm.add([beat(5, 5)]);
+        assert!(farm.draw(avoid).iter().all(|holder| !all.contains(holder)));
+    }
 }
 
 #[test]

@@ -155,12 +155,17 @@ fn a_stripe_that_loses_a_zone_turns_into_copies_and_keeps_its_pieces_until_then(
 
 #[test]
 fn a_stripe_turns_into_copies_when_a_second_zone_appears_or_more_copies_are_wanted() {
-    let mut farm = Farm::in_zones([0; 7]);
-    let volume = farm.closed_stripe();
-    farm.add([beat(7, 1), beat(8, 1)]);
-    farm.wait(100);
-    farm.fill_all(volume);
-    assert_eq!((farm.files(volume).len(), farm.zones_of(farm.holders(volume)), farm.unsettled()), (3, 2, 0));
+    for (format, in_second_zone) in [(Format(14), 7..8), (Format::CURRENT, 7..9)] {
+        let mut farm = Farm::in_zones([0; 7]).under(format);
+        let volume = farm.closed_stripe();
+        farm.add(in_second_zone.map(|number| beat(number, 1)));
+        farm.wait(100);
+        farm.fill_all(volume);
+        assert_eq!(
+            (farm.files(volume).len(), farm.zones_of(farm.holders(volume)), farm.unsettled()),
+            (3, 2, 0)
+        );
+    }
 
     let mut farm = Farm::in_zones([0; 7]);
     let volume = farm.closed_stripe();

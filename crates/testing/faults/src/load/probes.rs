@@ -15,8 +15,9 @@ use crate::trial::{Trial, sleep_ms};
 
 pub async fn run(trial: &Trial) -> Result<()> {
     let client = trial.cluster.client().await?;
-    let pulses =
-        join_all(mailboxes(trial, &client, "pulse").into_iter().map(|home| pulse(trial, &client, home)));
+    let homes = mailboxes(trial, &client, "pulse");
+    let pulses = homes.iter().flat_map(|home| [false, true].map(|it| pulse(trial, &client, home, it)));
+    let pulses = join_all(pulses);
     let witnesses = try_join_all((0..trial.cluster.stores.len()).map(|store| witness(trial, store)));
     tokio::try_join!(async { Ok(pulses.await) }, witnesses, watch_machine(trial))?;
     Ok(())
@@ -32,11 +33,16 @@ fn mailboxes(trial: &Trial, client: &Client, prefix: &str) -> Vec<(u16, String)>
         .collect()
 }
 
-async fn pulse(trial: &Trial, client: &Client, (partition, mailbox): (u16, String)) {
+/// A send that names its sender needs that name's partition too.
+async fn pulse(trial: &Trial, client: &Client, (partition, mailbox): &(u16, String), names_sender: bool) {
+    let mailbox = client.mailbox(mailbox);
     while trial.goes_on() {
         let began = trial.recorder.now();
-        let answered = client.mailbox(&mailbox).post("pulse", &[Default::default()]).await.is_ok();
-        trial.recorder.add(began, What::Pulse { partition, answered });
+        let sent = match names_sender {
+            true => mailbox.send("pulse", "").await,
+            false => mailbox.post("pulse", &[Default::default()]).await,
+        };
+        trial.recorder.add(began, What::Pulse { partition: *partition, answered: sent.is_ok() });
         sleep_ms(100).await;
     }
 }
