@@ -11,6 +11,7 @@ from typing import Any
 
 from common import BENCH, CAPACITY
 
+from .alerts import Alerts
 from .nodes import Machine
 
 sys.path.append(str(BENCH.parent / "checks/histories"))
@@ -30,6 +31,7 @@ def content(version: int, size: int) -> bytes:
 class Clients:
     def __init__(self, machine: Machine) -> None:
         self.machine, self.recorder = machine, record.Recorder(machine.folder, "clients")
+        self.alerts = Alerts(machine)
 
     def call(
         self, f: str, *words: object, stdin: bytes = b"", see: Callable[[bytes], Any] = len, **fields: Any
@@ -92,7 +94,7 @@ class Clients:
 
         for turn in range(len(SIZES)):
             self.write(turn)
-        loops = [(self.write, 0.25), (self.read, 0.25), (self.send, 0.25), (self.ask, 1)]
+        loops = [(self.write, 0.25), (self.read, 0.25), (self.send, 0.25), (self.ask, 1), (self.alerts.look, 3)]
         threads = [threading.Thread(target=repeat, args=loop) for loop in loops]
         for thread in threads:
             thread.start()

@@ -24,16 +24,23 @@ class Row:
 
 
 def table(results: dict[str, dict[str, Any]], args: argparse.Namespace) -> list[Row]:
-    calm, bad, overload, rebuild = (
-        results.get(scene, {}) for scene in ("calm", "bad", "overload", "rebuild")
+    calm, bad, sick, overload, rebuild = (
+        results.get(scene, {}) for scene in ("calm", "bad", "sick", "overload", "rebuild")
     )
-    later = (
-        round(bad["seconds"] / args.calm_seconds - 1, 3) if "seconds" in bad and args.calm_seconds else None
-    )
+
+    def later(night: dict[str, Any]) -> float | None:
+        is_known = "seconds" in night and args.calm_seconds
+        return round(night["seconds"] / args.calm_seconds - 1, 3) if is_known else None
+
     return [
-        Row("its end, as a share later than without faults", later, 0.25, 0.1),
+        Row("its end, as a share later than without faults", later(bad), 0.25, 0.1),
         Row("a partition's longest stall, s", bad.get("stall_s"), 2, 0.5),
         Row("reruns on live workers", bad.get("reruns_on_live"), 0, 0),
+        Row("the sick night's end, likewise", later(sick), 0.25, 0.05),
+        Row("its failed tasks", sick.get("failed"), 0, 0),
+        Row("its reruns on sound workers", sick.get("reruns_on_live"), 0, 0),
+        Row("sick machines that `status` never names", sick.get("sick_unnamed"), 0, 0),
+        Row("sound ones that it names", sick.get("sound_named"), 0, 0),
         Row("ready to started, p99, without faults, ms", calm.get("wait_p99_ms"), 100, 25),
         Row("an urgent task under a full backlog, s", overload.get("urgent_s"), 1, 0.3),
         Row("work done when twice the capacity is offered", overload.get("share_done"), 0.9, 1, True),

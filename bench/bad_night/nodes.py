@@ -10,9 +10,11 @@ from pathlib import Path
 
 from common import TABLESTACK, flags, note, run
 
+from . import hosts
+from .hosts import Host, apply_rules, chain
 from .plan import Event, Node, Plan, process_name
 
-# The zone that will be cut off runs with this group, by which the firewall knows its packets.
+# The stores that will be cut off run with this group, by which the firewall knows their packets.
 CUT_GROUP = 54321
 TABLE = "ip bad_night"
 
@@ -33,6 +35,7 @@ class Machine:
         self.processes: dict[Node, subprocess.Popen[bytes]] = {}
         self.commands: list[subprocess.Popen[bytes]] = []
         self.lives: Counter[Node] = Counter()
+        self.hosts: dict[int, Host] = {}
         self.has_cut = False
         for part in ("logs", "record"):
             (folder / part).mkdir()
@@ -54,7 +57,8 @@ class Machine:
                 *shlex.split(args.store_flags),
             ]
         if node.role == "holder":
-            place = flags(name=node.name, address=node.address, zone=f"zone-{node.zone}")
+            listen = f"0.0.0.0:{self.hosts[node.number].port}"
+            place = flags(name=node.name, address=node.address, listen=listen, zone=f"zone-{node.zone}")
             return ["holder", *flags(cluster=self.keys / f"{node.name}.toml"), *place, *keeper]
         name = process_name(node, self.lives[node])
         return [
@@ -65,7 +69,7 @@ class Machine:
                 workers=args.workers_a_node,
                 slots=args.slots,
                 threads=1,
-                scratch=self.folder,
+                scratch=self.hosts[node.number].scratch,
             ),
         ]
 
@@ -78,10 +82,17 @@ class Machine:
         syncs = "fsync,fdatasync"
         slow = f"strace -D -f --seccomp-bpf -qq -o /dev/null -e trace={syncs} -e inject={syncs}:delay_exit={self.plan.args.slow_ms}ms"
         wrapper = slow.split() if node == self.plan.slow else []
-        group = CUT_GROUP if node.zone == self.plan.cut_zone else None
+        wrapper += [] if node.role == "store" else self.hosts[node.number].enter
+        group = CUT_GROUP if node.role == "store" and node.zone == self.plan.cut_zone else None
         self.processes[node] = self.spawn(node.name, *wrapper, TABLESTACK, *self.words(node), group=group)
 
     def start(self) -> None:
+        for holder in (holder for holder in self.plan.holders if holder.machine == self.index):
+            self.hosts[holder.number] = Host(holder, self.folder)
+            if "scratch" in self.plan.sick.get(holder.number, ""):
+                self.hosts[holder.number].mount_scratch()
+        if self.hosts:
+            hosts.forward_to(list(self.hosts.values()))
         for node in (node for node in self.plan.nodes if node.machine == self.index):
             if node.role == "store":
                 run(TABLESTACK, *self.words(node), "--bootstrap")
@@ -112,15 +123,11 @@ class Machine:
         if event.harm == "drain" and self.index == 0:
             self.begin("drain", "node", "drain", event.nodes[0].name, f"--timeout={self.plan.args.seconds}")
         elif event.harm == "cut" and own:
-            self.has_cut = True
-            hosts = ", ".join({node.address.partition(":")[0] for node in own})
-            ports = ", ".join(node.address.partition(":")[2] for node in own if node.role != "worker")
-            chain = "chain {} {{ type filter hook {} priority 0; {} drop; }}\n".format
-            sent = chain("sent", "output", f"meta skgid {CUT_GROUP}")
-            heard = chain("heard", "input", f"ip daddr {{ {hosts} }} tcp dport {{ {ports or 1} }}")
-            subprocess.run(
-                ["nft", "-f", "-"], input=f"table {TABLE} {{\n{sent}{heard}}}\n", text=True, check=True
-            )
+            self.cut(own)
+        elif event.harm == "sicken" and own:
+            number = own[0].number
+            pids = [self.processes[nodes[number - 1]].pid for nodes in (self.plan.workers, self.plan.holders)]
+            self.hosts[number].sicken(self.plan.sick[number], pids, self.plan.args.sick_mbit_s)
         elif event.harm in ("kill", "replace", "empty"):
             for node in own:
                 self.kill(node)
@@ -129,6 +136,18 @@ class Machine:
                     shutil.rmtree(self.folder / node.name)
                 if event.harm != "kill":
                     self.launch(node)
+
+    def cut(self, nodes: list[Node]) -> None:
+        self.has_cut = True
+        ports = ", ".join(node.address.partition(":")[2] for node in nodes if node.role == "store")
+        links = ", ".join(self.hosts[node.number].link for node in nodes if node.role == "holder")
+        drops = {
+            "output": f"meta skgid {CUT_GROUP}",
+            "input": f"tcp dport {{ {ports or 1} }}",
+            "prerouting": f"iifname {{ {links or 'none'} }}",
+            "postrouting": f"oifname {{ {links or 'none'} }}",
+        }
+        apply_rules(TABLE, "".join(chain(hook, f"{match} drop") for hook, match in drops.items()))
 
     def ended(self) -> list[str]:
         """The nodes that have ended unasked."""
@@ -145,8 +164,14 @@ class Machine:
         everything = [*self.commands, *self.processes.values()]
         for process in everything:
             process.kill()
+        for host in self.hosts.values():
+            host.thaw()
         for process in everything:
             process.wait()
+        for host in self.hosts.values():
+            host.close()
+        if self.hosts:
+            run("nft", "delete", "table", *hosts.TABLE.split())
         if self.has_cut:
             run("nft", "delete", "table", *TABLE.split())
         for part in ("logs", "record"):

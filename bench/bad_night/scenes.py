@@ -24,11 +24,21 @@ Figures = dict[str, Any]
 TRUE_BYTES = 750_000
 WRITE = re.compile(rb'("path":"[^"]*","bytes":)(\d+)')
 OVERLOADING_JOBS = 16
+# Only programs use a scratch disk, so the sick night has one beside so many of its tasks.
+TASKS_A_PROGRAM = 200
 REASSIGN_S = 10
 # No partition may stall for longer, however busy the machine is.
 STALL_S = 10
 LOST = """select worker, count(*) as tasks, min(extract(epoch from finished_at)) as first,
 max(extract(epoch from finished_at)) as last from attempts where outcome = 'lost' group by worker"""
+GIVEN_BACK = "select worker, count(*) as tasks from attempts where outcome not in ('lost', 'done') group by worker"
+# These are kept with the record.
+TRACES = {
+    "events": "select * from events order by at",
+    "attempts": "select * from attempts where outcome <> 'done' order by finished_at limit 50000",
+    "seconds": """select floor(extract(epoch from finished_at)) as second, count(*) as done from tasks
+                  where state = 'done' group by 1 order by 1""",
+}
 # A task that waits for a dead worker's lease to end is no stall, since `reassigned_s` limits that. Its next attempt is work.
 AFTER_DEATHS = """(select partition_id, state, finished_at, coalesce(given_up_at, ready_at) as ready_at
 from tasks left join (select job, task, max(finished_at) as given_up_at from attempts
@@ -103,20 +113,25 @@ class Stage:
         raise Failure(f"never saw that {what}{why}")
 
     def submit(self, files: list[Path], verb: str, rate: int) -> list[subprocess.Popen[bytes]]:
-        pace = flags(rate=max(1, rate // len(files))) if rate else []
+        pace = flags(rate=max(1, rate // len(files))) if rate and files else []
         return [self.machine.begin(file.stem, verb, file, "--name", file.stem, *pace) for file in files]
 
     def wait(self, jobs: list[subprocess.Popen[bytes]]) -> float:
         """Returns when the last result was recorded."""
         self.until("the jobs have ended", lambda: all(job.poll() is not None for job in jobs))
-        if any(codes := [job.returncode for job in jobs]):
+        if any(codes := [job.returncode for job in jobs]) and not self.failed():
             raise Failure(f"the jobs' commands exited with {codes}")
         return self.sql("select max(extract(epoch from finished_at)) as at from tasks")[0]["at"] - self.began
+
+    def failed(self) -> int:
+        return self.sql("select count(*) as tasks from tasks where state = 'failed'")[0]["tasks"]
 
     def verify(self, file: Path) -> str | None:
         """Says what is wrong, if anything is."""
         try:
-            self.command("verify", file, "--name", file.stem, "--allow-reruns", "--sample-files=20")
+            self.command(
+                "verify", file, "--name", file.stem, "--allow-reruns", "--sample-files=20", "--run-programs"
+            )
         except Failure as failure:
             return f"{file.stem} is not verified: {failure}"
         return None
@@ -140,13 +155,14 @@ class Stage:
 
     def reruns(self) -> Figures:
         losses = self.losses()
-        live = sum(row["tasks"] for row in losses if row["was_alive"])
-        dead = sum(row["tasks"] for row in losses) - live
-        slowest = max([0.0, *(row["took"] for row in losses)])
-        again = self.sql("select count(*) as tasks from attempts where outcome not in ('lost', 'done')")[0][
-            "tasks"
-        ]
-        return {"reruns_on_live": live + again, "reruns_on_dead": dead, "reassigned_s": round(slowest, 1)}
+        living = [row for row in losses if row["was_alive"]] + self.sql(GIVEN_BACK)
+        sick = sum(row["tasks"] for row in living if self.machine.plan.is_sick(row["worker"] or ""))
+        return {
+            "reruns_on_live": sum(row["tasks"] for row in living) - sick,
+            "reruns_on_sick": sick,
+            "reruns_on_dead": sum(row["tasks"] for row in losses if not row["was_alive"]),
+            "reassigned_s": round(max([0.0, *(row["took"] for row in losses)]), 1),
+        }
 
 
 def capacity(stage: Stage) -> Figures:
@@ -158,21 +174,29 @@ def capacity(stage: Stage) -> Figures:
 def night(stage: Stage) -> Figures:
     """The paced night, through whatever faults the plan has."""
     args, clients = stage.args, Clients(stage.machine)
+    programs = [stage.machine.folder / "programs.jsonl"] if stage.machine.plan.sick else []
+    pace = max(10, stage.rate // TASKS_A_PROGRAM)
+    for file in programs:
+        file.write_text(run(TABLESTACK, "generate", "programs", *flags(tasks=pace * args.seconds, seed=args.seed)))
     files = stage.prepare(stage.rate * args.seconds, args.jobs)
-    jobs = stage.submit(files, "run", stage.rate)
+    jobs = stage.submit(files, "run", stage.rate) + stage.submit(programs, "run", pace)
     with clients.running():
         stage.machine.harm(stage.began)
         seconds = stage.wait(jobs)
+    note(f"the jobs ended after {seconds:.1f} s")
+    for name, query in TRACES.items():
+        (stage.machine.folder / f"record/{name}.csv").write_text(stage.command("sql", "--format=csv", query))
     ops, reruns = clients.finish(), stage.reruns()
     broken = judge(ops) + stage.machine.troubles()
     if reruns["reassigned_s"] > REASSIGN_S:
         broken.append(f"a dead worker's tasks were given up only after {reruns['reassigned_s']} s")
     with ThreadPoolExecutor() as pool:
-        broken += filter(None, pool.map(stage.verify, files))
+        broken += filter(None, pool.map(stage.verify, files + programs))
     note(f"broken so far: {broken}")
     finishes = stage.finishes()
     stall, at, partition = max(stalls.each(finishes, 0, args.seconds * 1000))
-    if (worst := stalls.longest_stall(finishes, 0, math.inf)) > STALL_S:
+    # A sick worker may keep a partition's last task for longer, which the night's end shows.
+    if (worst := stalls.longest_stall(finishes, 0, math.inf)) > STALL_S and not programs:
         broken.append(f"a partition recorded no result for {worst} s, though it had work")
     stalled = STALLED.format(partition=partition, since=stage.began + at + 0.001)
     wait = stage.sql("select percentile_cont(0.99) within group (order by wait_ms) as p99 from tasks")[0][
@@ -185,6 +209,8 @@ def night(stage: Stage) -> Figures:
         "stall_s": stall,
         "stalled": {"partition": partition, "at_s": at, "tasks": stage.sql(stalled)},
         **reruns,
+        "failed": stage.failed(),
+        **clients.alerts.figures(stage.began),
         "wait_p99_ms": round(wait),
         "query_median_ms": round(1000 * statistics.median(queries or [0])),
         "recorded_calls": len(ops),
@@ -246,6 +272,7 @@ ALL: dict[str, Callable[[Stage], Figures]] = {
     "capacity": capacity,
     "calm": night,
     "bad": night,
+    "sick": night,
     "overload": overload,
     "rebuild": rebuild,
 }
