@@ -31,7 +31,9 @@ class Alerts:
         if plan.sick:
             figures["sick_unnamed"] = len(plan.sick.keys() - self.first.keys())
             figures["named_after_s"] = {
-                f"host-{number}, {sickness}": round(self.first[number] - began) if number in self.first else None
+                f"host-{number}, {sickness}": round(self.first[number] - began)
+                if number in self.first
+                else None
                 for number, sickness in plan.sick.items()
             }
         return figures

@@ -94,7 +94,13 @@ class Clients:
 
         for turn in range(len(SIZES)):
             self.write(turn)
-        loops = [(self.write, 0.25), (self.read, 0.25), (self.send, 0.25), (self.ask, 1), (self.alerts.look, 3)]
+        loops = [
+            (self.write, 0.25),
+            (self.read, 0.25),
+            (self.send, 0.25),
+            (self.ask, 1),
+            (self.alerts.look, 3),
+        ]
         threads = [threading.Thread(target=repeat, args=loop) for loop in loops]
         for thread in threads:
             thread.start()

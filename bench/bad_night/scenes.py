@@ -31,7 +31,9 @@ REASSIGN_S = 10
 STALL_S = 10
 LOST = """select worker, count(*) as tasks, min(extract(epoch from finished_at)) as first,
 max(extract(epoch from finished_at)) as last from attempts where outcome = 'lost' group by worker"""
-GIVEN_BACK = "select worker, count(*) as tasks from attempts where outcome not in ('lost', 'done') group by worker"
+GIVEN_BACK = (
+    "select worker, count(*) as tasks from attempts where outcome not in ('lost', 'done') group by worker"
+)
 # These are kept with the record.
 TRACES = {
     "events": "select * from events order by at",
@@ -177,7 +179,9 @@ def night(stage: Stage) -> Figures:
     programs = [stage.machine.folder / "programs.jsonl"] if stage.machine.plan.sick else []
     pace = max(10, stage.rate // TASKS_A_PROGRAM)
     for file in programs:
-        file.write_text(run(TABLESTACK, "generate", "programs", *flags(tasks=pace * args.seconds, seed=args.seed)))
+        file.write_text(
+            run(TABLESTACK, "generate", "programs", *flags(tasks=pace * args.seconds, seed=args.seed))
+        )
     files = stage.prepare(stage.rate * args.seconds, args.jobs)
     jobs = stage.submit(files, "run", stage.rate) + stage.submit(programs, "run", pace)
     with clients.running():
