@@ -95,3 +95,25 @@ def test_no_other_job_reads_a_temporary_file_that_has_moved(cluster, name):
         cluster.files.pipe(f"{new}/part", b"mine")
     assert (writer.wait().state, reader.wait().state) == ("done", "failed")
     assert cluster.files.find(new) == []
+
+
+@pytest.mark.parametrize("skips", [False, True])
+def test_a_function_replaces_the_temporary_folder_of_a_failed_job(cluster, name, skips):
+    def write(*names):
+        files = fsspec.filesystem("tablestack")
+        files.makedirs(f"/{name}/parts", exist_ok=True)
+        for path in [f"/{name}/parts/{it}" for it in names]:
+            if not (skips and files.exists(path)):
+                tablestack.current_task().write(path, b"")
+
+    def run(names, script):
+        job = cluster.executor(reuse=True)
+        writer = job.options(temporary=[f"/{name}/parts"]).submit(write, *names)
+        files = {"inputs": {"in/": f"/{name}/parts"}, "outputs": {"out": f"/{name}/out"}}
+        job.options(after=[writer]).run(["sh", "-c", script], **files)
+        return job.wait().state
+
+    assert run("ab", "false") == "failed"
+    assert run("bc", "ls in >out") == ("failed" if skips else "done")
+    assert skips or cluster.files.cat(f"/{name}/out") == b"b\nc\n"
+    assert cluster.files.exists(f"/{name}/parts") == skips

@@ -79,6 +79,9 @@ pub struct Attempt<'a, D> {
     pub waits: bool,
     /// Set if its job reuses, and it is a program or a function that has succeeded.
     pub reuse: Option<Reuse<'a>>,
+    /// The first later job that has taken an output of its job for a temporary one. The path keeps no trace of that once
+    /// the output is deleted, so the task may see no output of that job or a later one.
+    pub lost_to: Option<JobId>,
     /// Whether its lineage is to be recorded.
     pub is_traced: bool,
     /// If its task will be done: the partition of each task that waits for it. They may be about to read its files.
@@ -157,13 +160,15 @@ impl Namespace<'_> {
             has_lineage,
             waits,
             reuse,
+            lost_to,
             is_traced,
             dependants,
         } = attempt;
         // Before format 14, a commit counted as a use of the loans on the way to its inputs.
         let as_of = if txn.format().has::<14>() { 0 } else { txn.ticks() };
         let inputs_stand = self.0.names.cache().holds(&inputs.read_set, as_of)
-            && !self.0.names.has_expired(inputs.read_set.oldest_walk);
+            && !self.0.names.has_expired(inputs.read_set.oldest_walk)
+            && lost_to.is_none();
         let writer = (job, TaskRef { partition: txn.here(), number: task });
         let validates_all = txn.format().has::<13>();
         let is_observation = move |op: &&FileOp<Content>| validates_all && op.is_observation();
@@ -173,7 +178,7 @@ impl Namespace<'_> {
         let mut invalid = None;
         let planned = self.0.plan(txn, parked, Some(writer), Some(trails), |plan| {
             plan.may_be_partial = !waits && !is_before14;
-            plan.has_seals = has_seals;
+            (plan.has_seals, plan.lost_to) = (has_seals, lost_to);
             if is_traced {
                 plan.trace();
             }
@@ -199,6 +204,14 @@ impl Namespace<'_> {
                     _ => Unapplied::Outdated(None),
                 });
             }
+            if let (None, Some(path), Some(taker)) = (&invalid, &plan.seen_after_loss, lost_to) {
+                invalid = Some(Unapplied::Objection(format!(
+                    "it reads {}, which a later job has written, and may have replaced: job number {} has taken \
+                     outputs of this job for temporary ones; submit this job anew",
+                    tablestack_protocol::outside::name_of(path),
+                    taker.0
+                )));
+            }
             if invalid.is_none() {
                 invalid = match is_before14 {
                     false => {
@@ -209,6 +222,9 @@ impl Namespace<'_> {
                     }
                     true => None,
                 };
+            }
+            if invalid.is_none() && reuse.is_some() {
+                plan.clear_temporary_folders(ops.clone());
             }
             let changes = ops.clone().take_while(|_| invalid.is_none()).filter(|op| !is_observation(op));
             changes.for_each(|op| plan.add(op));

@@ -107,3 +107,35 @@ fn only_a_tasks_own_output_can_be_temporary() {
     let task = json!({"id": "t", "temporary": ["/input"], "sim": {"reads": ["/input"]}});
     cluster.with_job("run", "job", [task]).fails(2, "not an output of the task");
 }
+
+#[test]
+fn a_reader_fails_on_what_has_followed_a_later_jobs_temporary_output() {
+    let cluster = &Cluster::start(&[]);
+    // The second job replaces the output, or reuses it.
+    for second in ["two", "one"] {
+        let (folder, gate) = (format!("/{second}"), cluster.path(second));
+        let [path, other] = ["index", "other"].map(|name| format!("{folder}/{name}"));
+        let name = |number| format!("{second}-{number}");
+        let write =
+            |word| script("write", &format!("printf {word} > out"), json!({"outputs": {"out": path}}));
+        let read = |id, inputs| with(script(id, "true", json!({"inputs": inputs})), "after", &["gate"]);
+        let wait = script("gate", &format!("until test -e {gate}; do sleep 0.05; done"), json!({}));
+        let first = [
+            write("one"),
+            script("other", "touch out", json!({"outputs": {"out": other}})),
+            with(wait, "after", &["write", "other"]),
+            read("file", json!({"in": path})),
+            read("folder", json!({"in/": folder})),
+            read("own", json!({"in": other})),
+        ];
+        cluster.with_job("submit", &name(1), first).ok();
+        eventually("the first job has written", || exists(cluster, &path));
+        reusing(cluster, "run", &name(2), &[with(write(second), "temporary", &[&path])]).ok();
+        cluster.with_job("run", &name(3), [write("three")]).ok();
+        fs::write(gate, "").unwrap();
+        assert_eq!(cluster.run(&["job", "wait", &name(1), "--json"]).fails(1, "failed").json()["failed"], 2);
+        for id in ["file", "folder"] {
+            assert!(error(cluster, &name(1), id).contains(&format!("{path}, which a later job has written")));
+        }
+    }
+}

@@ -137,6 +137,16 @@ pub struct Temporary {
     /// Whether its rows have [the mark](Node::temporary_of). They lack it if it was written before format 14.
     #[serde(with = "Since::<14>")]
     pub is_marked: bool,
+    /// No job has the number 0. An `Option` would make the rows that hold this larger.
+    #[serde(with = "Since::<15>")]
+    pub(crate) taken_from: JobId,
+}
+
+impl Temporary {
+    /// The first of the earlier jobs whose output it has replaced or taken over.
+    pub fn taken_from(&self) -> Option<JobId> {
+        Some(self.taken_from).filter(|&job| job != JobId(0))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]

@@ -51,7 +51,7 @@ const WITHOUT_REFERENCES: &str = "\
     heartbeats holder_rings holder_scans holder_totals holders holding_counts holdings lost_volumes \
     balancing_volumes bulletins drains forgotten_changes holder_credentials lost_blobs lost_uploads reservations \
     unsettled_volumes volume_announcements volume_blocks volume_changes volume_expiries volume_totals volumes \
-    held_temporaries part_temporaries paused_sweeps pending_reads queued_temporaries";
+    held_temporaries part_temporaries paused_sweeps pending_reads queued_temporaries takeovers";
 
 const SMALL: NewContent = NewContent::InBlob { offset: 0, len: 1, checksum: 0 };
 const ALL: [usize; 3] = [MAP, HERE, THERE];

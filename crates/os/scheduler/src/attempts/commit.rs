@@ -99,6 +99,7 @@ impl Scheduler {
                 || pending.spec.messages > 0
                 || part.reuses && part.growth.is_in_use(),
             reuse,
+            lost_to: self.lost_to(lease.job, part.reuses),
             is_traced: is_traced(cx.txn, pending, finished.outcome.as_ref()),
             dependants: is_done.then(|| pending.dependants_places(format)),
         };

@@ -97,6 +97,10 @@ pub struct Scheduler {
     #[table(key(job))]
     #[since(12)]
     pub(crate) paused_sweeps: Tree<JobId, ()>,
+    /// The jobs that have taken earlier jobs' outputs for temporary ones, each with the first job that had the output.
+    #[table(key(job, taken_from))]
+    #[since(15)]
+    pub(crate) takeovers: Tree<(JobId, JobId), ()>,
     /// The jobs whose pins the partition has forwarded while partition 0 was down, or whose submission was resumed.
     #[table(key(job))]
     #[since(14)]

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use std::iter::successors;
 use tablestack_files::Temporary;
-use tablestack_protocol::{Format, Name, PartitionId, Since, TaskNumber, path};
+use tablestack_protocol::{Format, JobId, Name, PartitionId, Since, TaskNumber, path};
 use tablestack_tables::{Row, Tables, Tree};
 
 /// A path that a task declares, after whether the task needs all that lies in it. Moving or deleting counts as reading.
@@ -87,9 +87,9 @@ impl Temporaries {
         !self.queued.is_empty()
     }
 
-    /// Whether the first ticket in the queue is for an output with the mark of format 14.
-    pub(crate) fn is_first_marked(&self) -> bool {
-        self.queued.first().is_some_and(|(_, ticket)| ticket.output.is_marked)
+    /// Of the first ticket in the queue: whether its output has the mark of format 14, and whose it has been.
+    pub(crate) fn first_kind(&self) -> (bool, Option<JobId>) {
+        self.queued.first().map_or((false, None), |(_, it)| (it.output.is_marked, it.output.taken_from()))
     }
 
     pub(crate) fn has_reads(&self) -> bool {

@@ -37,6 +37,10 @@ impl Scheduler {
         mut tickets: Vec<Ticket>,
         route: Vec<PartitionId>,
     ) {
+        if let taken_from @ Some(_) = tickets.first().and_then(|ticket| ticket.output.taken_from()) {
+            self.note_takeover(txn, job, taken_from);
+            return send_along(txn, &route, job, ring, tickets);
+        }
         let others = self.others_with_readers(job);
         if self.count_more_reads(txn, others.iter().copied()) {
             return txn.send(txn.here(), &SweepMessage::Detour { job, ring, tickets, route });

@@ -17,6 +17,7 @@ mod reruns;
 mod results;
 mod rights;
 mod steering;
+mod takeovers;
 mod temporaries;
 
 pub(crate) use growth::OutOfNumbers;

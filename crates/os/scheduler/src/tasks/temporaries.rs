@@ -14,7 +14,7 @@
 //! A function may open or move any file, or spawn a reader of it. So it counts as a reader of everything.
 //!
 //! No other job is asked, since the mark on an output's rows keeps other jobs from reading it. Outputs from before format
-//! 14 have no mark, and make [detours](super::detours).
+//! 14 have no mark, and make [detours](super::detours). So do those that were [an earlier job's](super::takeovers).
 //!
 //! A part counts its tasks' reads only once its partition has a ticket, so without temporary outputs nobody pays.
 
@@ -59,8 +59,10 @@ impl Scheduler {
     fn sweep(&mut self, cx: &mut Context, job: JobId) {
         let Some(mut part) = self.part_if_open(job) else { return };
         let Some(next) = part.next_in_ring(cx.txn.here()) else { return };
-        let asks_others = cx.txn.format().has::<13>() && !part.temporaries.is_first_marked();
-        let route = if asks_others { part.detour_to(cx.txn, next) } else { vec![next] };
+        let (is_marked, taken_from) = part.temporaries.first_kind();
+        let asks_others = cx.txn.format().has::<13>() && !is_marked;
+        let route =
+            if asks_others || taken_from.is_some() { part.detour_to(cx.txn, next) } else { vec![next] };
         if cx.txn.repair.is_under_way()
             || cx.txn.streams.is_congested(route[0])
             || cx.files.parked() >= MAX_PARKED
@@ -69,6 +71,7 @@ impl Scheduler {
             return;
         }
         part.temporaries.is_step_due = false;
+        self.note_takeover(cx.txn, job, taken_from);
         let others = if asks_others { self.others_with_readers(job) } else { Vec::new() };
         if !self.count_more_reads(cx.txn, [job].into_iter().chain(others.iter().copied())) {
             let others = Vec::from_iter(others.iter().map(|job| self.parts[job].temporaries.clone()));
@@ -186,10 +189,10 @@ impl PartMut<'_> {
         let (here, job) = (cx.txn.here(), self.job);
         let (sent, received) = (self.growth.tally.sent.values().sum::<u64>(), self.growth.tally.received);
         let (mut tickets, mut bytes) = (Vec::new(), 0);
-        let is_marked = self.temporaries.is_first_marked();
+        let kind = self.temporaries.first_kind();
         for _ in 0..ROWS_A_STEP.div_ceil(1 + others.len()) {
             // The route suits only one kind of ticket.
-            let fits = self.temporaries.has_queued() && self.temporaries.is_first_marked() == is_marked;
+            let fits = self.temporaries.has_queued() && self.temporaries.first_kind() == kind;
             if !fits || bytes > MAX_PARTITION_MESSAGE_BYTES / 2 {
                 break;
             }

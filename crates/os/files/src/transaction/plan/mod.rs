@@ -90,6 +90,10 @@ pub(crate) struct Plan<'a, 'p> {
     is_reading: bool,
     /// Whether the input that was read last has replaced an output of the reader's job.
     pub is_overtaken: bool,
+    /// See [`Attempt::lost_to`](crate::Attempt::lost_to).
+    pub lost_to: Option<JobId>,
+    /// An output of that job or a later one, which the task has seen.
+    pub seen_after_loss: Option<String>,
     /// See [`Sealed::may_be_partial`](tablestack_protocol::seals::Sealed::may_be_partial).
     pub may_be_partial: bool,
     changes: Changes,
@@ -121,6 +125,8 @@ pub(crate) struct Plan<'a, 'p> {
     listed: BTreeMap<Inode, Listed>,
     /// The folders that the plan has declared temporary.
     temporary_folders: Vec<(&'p Path, Inode)>,
+    /// Those of them that take the place of an earlier job's, with the first job that had each.
+    replaced_folders: BTreeMap<&'p str, JobId>,
     /// See [`Plan::adopt_directories`].
     adopted: BTreeSet<&'p str>,
     /// By how many bytes the plan changes each directory that has a [ceiling](ceilings).
@@ -145,6 +151,8 @@ impl<'a, 'p> Plan<'a, 'p> {
             may_walk: false,
             is_reading: false,
             is_overtaken: false,
+            lost_to: None,
+            seen_after_loss: None,
             may_be_partial: false,
             steps: 0,
             left_out: 0,
@@ -163,6 +171,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             expected: BTreeSet::new(),
             listed: BTreeMap::new(),
             temporary_folders: Vec::new(),
+            replaced_folders: BTreeMap::new(),
             adopted: BTreeSet::new(),
             growth: BTreeMap::new(),
             missing: Missing::default(),
@@ -238,6 +247,8 @@ impl<'a, 'p> Plan<'a, 'p> {
             let key = plan.locate(path, (Need::Read, Need::Read))?;
             if let Some((inode, step)) = plan.follow_trail(key.directory, &key.name)
                 && let Some((content, time)) = step.file
+                // A trail does not say who has written the file.
+                && plan.lost_to.is_none()
             {
                 plan.changes.read_set.rely_on_walk(inode, step.serial);
                 return Ok((inode, content.clone(), *time));
@@ -248,6 +259,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             let found = found.ok_or_else(|| FileError::NotFound(path.into()))?;
             plan.changes.read_set.rely_on(&key, found.fresh_until);
             found.node.require_not_temporary(path, Some(job))?;
+            plan.note_if_after_loss(path, &found.node);
             plan.is_overtaken = found.node.has_replaced_output_of(job);
             let Node { inode, created_at, .. } = found.node;
             Ok((inode, found.node.into_bytes(path)?, created_at))
@@ -460,6 +472,7 @@ impl<'a, 'p> Plan<'a, 'p> {
         let (_, Found { node, .. }) = self.existing(path.as_str(), Need::Read)?;
         self.has_expected_version |= !node.is_directory();
         self.touch(Touched::Seen, path, &node);
+        self.note_if_after_loss(path.as_str(), &node);
         if node.inode == inode { Ok(()) } else { Err(FileError::Changed(path.to_string()).into()) }
     }
 
@@ -475,6 +488,7 @@ impl<'a, 'p> Plan<'a, 'p> {
         let (_, Found { node, .. }) = self.existing(path.as_str(), Need::Read)?;
         self.has_expected_version = true;
         self.touch(Touched::Seen, path, &node);
+        self.note_if_after_loss(path.as_str(), &node);
         if VersionId::of(&node) == version {
             if !node.is_directory() || node.watch().is_some() {
                 self.expected.insert(node.inode);

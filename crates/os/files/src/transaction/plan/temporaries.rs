@@ -8,7 +8,9 @@ use super::{Found, Halt, Plan};
 use crate::tables::{Key, Need, Temporary};
 use std::collections::BTreeMap;
 use std::mem;
-use tablestack_protocol::files::{FileError, Node, VersionId};
+use tablestack_protocol::content::Content;
+use tablestack_protocol::files::{FileError, FileOp, Node, VersionId};
+use tablestack_protocol::path::ancestors;
 use tablestack_protocol::{Inode, JobId, Path};
 
 impl<'p> Plan<'_, 'p> {
@@ -35,9 +37,40 @@ impl<'p> Plan<'_, 'p> {
             self.change_paths(key.clone(), Some(node.clone()));
         }
         let (directory, version) = (key.directory, VersionId::of(&node));
-        let output = Temporary { path: path.clone(), has_moved: false, directory, version, is_marked };
+        let first = self.replaced_folders.get(path.as_str()).copied().or(node.first_job());
+        let taken_from =
+            first.filter(|&it| Some(it) < job && self.system.format().has::<15>()).unwrap_or(JobId(0));
+        let output =
+            Temporary { path: path.clone(), has_moved: false, directory, version, is_marked, taken_from };
         self.changes.temporaries.push(output);
         Ok(())
+    }
+
+    /// Deletes an earlier job's temporary folder where a function that reuses makes its own. One that has looked at the old
+    /// folder may have skipped work for it, and is refused as before. It comes before the function's changes.
+    pub fn clear_temporary_folders(&mut self, ops: impl Iterator<Item = &'p FileOp<Content>> + Clone) {
+        if self.replaces_stale_but.is_none() || self.has_seals || !self.system.format().has::<15>() {
+            return;
+        }
+        let declared =
+            ops.clone().filter(|op| matches!(op, FileOp::Temporary { .. })).flat_map(FileOp::paths);
+        let mut folders = BTreeMap::from_iter(declared.map(|path| (path.as_str(), path)));
+        let looks = ops.filter(|op| matches!(op, FileOp::Saw { .. } | FileOp::Delete { .. }));
+        for path in looks.flat_map(FileOp::paths) {
+            ancestors(path.as_str()).for_each(|above| _ = folders.remove(above));
+        }
+        for path in folders.into_values() {
+            self.step(|plan| {
+                let node = match plan.existing(path.as_str(), Need::Read) {
+                    Err(Halt::Refused(_)) => return Ok(()),
+                    found => found?.1.node,
+                };
+                let earlier = node.temporary_of().filter(|&it| node.is_directory() && Some(it) < plan.job());
+                let Some(earlier) = earlier else { return Ok(()) };
+                plan.replaced_folders.insert(path.as_str(), node.first_job().unwrap_or(earlier));
+                plan.delete(path, true)
+            });
+        }
     }
 
     /// Marks all that the temporary folders hold. It comes after the last step.
@@ -93,6 +126,13 @@ impl<'p> Plan<'_, 'p> {
             };
             if is_own { Ok(()) } else { Err(FileError::Changed(output.path.to_string()).into()) }
         });
+    }
+
+    /// The task has seen this node.
+    pub(super) fn note_if_after_loss(&mut self, path: &str, node: &Node) {
+        if self.lost_to.is_some() && node.is_output() && node.writer().map(|(job, _)| job) >= self.lost_to {
+            self.seen_after_loss.get_or_insert_with(|| path.into());
+        }
     }
 
     fn job(&self) -> Option<JobId> {
