@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryFutureExt, stream};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, linkat, statx};
+use rustix::fs::{AtFlags, CWD, FsWord, Mode, OFlags, StatxFlags, fstatfs, linkat, statx};
 use rustix::io::Errno;
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Write};
@@ -19,7 +19,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tablestack_protocol::Time;
 use tablestack_protocol::limits::BLOCK_BYTES;
@@ -40,6 +40,8 @@ const DIRTY_FOR: Duration = Duration::from_secs(3600);
 pub struct Disk {
     prefixes: Vec<PathBuf>,
     mount_points: MountPoints,
+    /// The device that was last found to be no tmpfs.
+    other_device: AtomicU64,
 }
 
 impl Disk {
@@ -48,7 +50,7 @@ impl Disk {
         let mut prefixes = Vec::from_iter(on_disk.map(|url| PathBuf::from(path_of(url))));
         // Each comes before those that it holds.
         prefixes.sort();
-        Disk { mount_points: MountPoints::new(&prefixes), prefixes }
+        Disk { mount_points: MountPoints::new(&prefixes), prefixes, other_device: AtomicU64::new(0) }
     }
 
     pub fn holds(&self, real: &Path) -> bool {
@@ -144,7 +146,19 @@ impl Disk {
         let real = real.and_then(|real| self.name_of(&url, &real)).filter(|real| *real != url);
         let micros = metadata.mtime().saturating_mul(1_000_000).saturating_add(metadata.mtime_nsec() / 1000);
         let time = Time(micros.max(0) as u64);
-        Ok(Object { url, real, size: metadata.size(), version: version(metadata), time })
+        let hides_changes = self.is_tmpfs(opened, metadata);
+        Ok(Object { url, real, hides_changes, size: metadata.size(), version: version(metadata), time })
+    }
+
+    /// There a write through a map may leave a file's times as they are. To ask a file server takes a round trip.
+    fn is_tmpfs(&self, file: &File, metadata: &Metadata) -> bool {
+        const TMPFS_MAGIC: FsWord = 0x0102_1994;
+        if self.other_device.load(SeqCst) == metadata.dev() {
+            return false;
+        }
+        let is_tmpfs = fstatfs(file).is_ok_and(|it| it.f_type == TMPFS_MAGIC);
+        self.other_device.store(if is_tmpfs { 0 } else { metadata.dev() }, SeqCst);
+        is_tmpfs
     }
 
     pub fn locate(&self, folder: &Url) -> Result<Location> {

@@ -1,4 +1,5 @@
 // Preloaded into a worker: an export makes the file $RENAME_GATE before its last step, and waits until that is removed.
+// It does the same with $RENAMED_GATE after that step.
 
 #include <fcntl.h>
 #include <stdio.h>
@@ -6,11 +7,16 @@
 #include <string.h>
 #include <unistd.h>
 
-int rename(const char *from, const char *to) {
-    if (strstr(from, ".tablestack-draft-")) {
-        const char *gate = getenv("RENAME_GATE");
+static void pass(const char *gate, const char *from) {
+    if (gate && strstr(from, ".tablestack-draft-")) {
         close(creat(gate, 0600));
         while (access(gate, F_OK) == 0) usleep(10000);
     }
-    return renameat(AT_FDCWD, from, AT_FDCWD, to);
+}
+
+int rename(const char *from, const char *to) {
+    pass(getenv("RENAME_GATE"), from);
+    int result = renameat(AT_FDCWD, from, AT_FDCWD, to);
+    if (result == 0) pass(getenv("RENAMED_GATE"), from);
+    return result;
 }

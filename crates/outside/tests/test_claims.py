@@ -105,6 +105,17 @@ def test_a_link_does_not_let_an_earlier_job_win(cluster, disk, tmp_path, linked,
     assert disk.get("run7/x") == b"new\n"
 
 
+def test_a_reuse_behind_a_link_does_not_let_an_earlier_job_win(cluster, disk, tmp_path):
+    (disk.path / "run7").mkdir()
+    (disk.path / "latest").symlink_to("run7")
+    cluster.run(usual := [task("t", "echo new >out", outputs={"out": disk / "latest/x"})])
+    slow, gate = held(cluster, tmp_path, "echo old >out", {"out": disk / "run7/x"})
+    assert cluster.run(usual, "--reuse")["reused"] == 2
+    gate.touch()
+    assert "a later job has made" in cluster("job", "wait", slow, code=1)
+    assert disk.get("run7/x") == b"new\n"
+
+
 @pytest.mark.parametrize("is_folder", [False, True])
 def test_a_reader_gets_its_jobs_output_behind_a_link(cluster, disk, tmp_path, is_folder):
     disk.put("big/x", b"yesterday\n")
@@ -117,6 +128,29 @@ def test_a_reader_gets_its_jobs_output_behind_a_link(cluster, disk, tmp_path, is
     write = task("w", "mkdir -p o/bam; echo today | tee a >o/bam/x", outputs=outputs | {"a": disk / "a"})
     cluster.run([write, task("r", f"cp o/bam/x {tmp_path}/seen", inputs, after="w")], code=1)
     assert (tmp_path / "seen").read_text() == "today\n"
+
+
+def test_a_reader_behind_a_link_fails_on_a_later_jobs_bytes(cluster, disk, tmp_path):
+    (disk.path / "run7").mkdir()
+    (disk.path / "latest").symlink_to("run7")
+    wait = task("wait", f"until [ -e {tmp_path}/gate ]; do sleep 0.05; done", after="w")
+    read = task("r", "true", {"in": disk / "latest/x"}, after="w")
+    read["after"].append("wait")
+    first = submit(cluster, [task("w", "echo 1 >out", outputs={"out": disk / "latest/x"}), wait, read])
+    export = f"select state from tasks where job = '{first}' and id = 'w>export'"
+    eventually(lambda: cluster.sql(export) == [["done"]])
+    cluster.run([task("w", "echo 2 >out", outputs={"out": disk / "run7/x"})])
+    (tmp_path / "gate").touch()
+    assert "a later job has made" in cluster("job", "wait", first, code=1)
+
+
+def test_a_link_hides_no_leftover_from_reuse(cluster, disk):
+    (disk.path / "run7").mkdir()
+    (disk.path / "latest").symlink_to("run7")
+    cluster.run(parts := [task(it, "echo 1 >out", outputs={"out": disk / f"run7/{it}"}) for it in "ab"])
+    tasks = [parts[0], task("merge", "true", {"in/": disk / "latest"}, after="a")]
+    assert "run7/b, which an earlier job left" in cluster.run(tasks, "--reuse", code=1)
+    cluster.run(tasks, "--reuse", "--given", disk / "latest/b")
 
 
 def test_a_linked_url_may_be_given(cluster, disk):

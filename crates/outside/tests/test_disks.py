@@ -26,8 +26,8 @@ def mounted(*arguments):
 
 
 @contextlib.contextmanager
-def worker_of(cluster, folder):
-    worker = subprocess.Popen(cluster.command("worker", f"--outside=file://{folder}"))
+def worker_of(cluster, folder, *flags):
+    worker = subprocess.Popen(cluster.command("worker", f"--outside=file://{folder}", *flags))
     try:
         yield
     finally:
@@ -112,3 +112,15 @@ def test_a_task_reads_what_was_written_through_a_map(bare, tmp_path):
             for byte in b"1", b"2":
                 array[:] = byte * len(array)
                 assert read() == byte
+
+
+def test_a_task_reads_what_was_written_through_a_map_on_tmpfs(bare, tmp_path):
+    (point := tmp_path / "point").mkdir()
+    read = task("t", f"head -c 1 in >{tmp_path}/seen", {"in": f"file://{point}/x"})
+    with mounted("-t", "tmpfs", "none", point), worker_of(bare, point), (point / "x").open("w+b") as file:
+        file.truncate(2_000_000)
+        with mmap.mmap(file.fileno(), 0) as array:
+            for byte in b"1", b"2":
+                array[:] = byte * len(array)
+                bare.run([read])
+                assert (tmp_path / "seen").read_bytes() == byte

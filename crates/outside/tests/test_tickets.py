@@ -8,6 +8,8 @@ from pathlib import Path
 
 import pytest
 from conftest import eventually
+from test_claims import held as held_program
+from test_disks import worker_of
 from test_tasks import LARGE, REFUSED, Delayer, submit, task
 
 
@@ -72,3 +74,47 @@ def test_a_later_job_removes_the_draft_of_an_export_that_is_about_to_rename_it(b
         for worker in workers:
             worker.kill()
     assert (disk.get("out"), drafts(), tickets()) == (b"new\n", set(), False)
+
+
+@contextlib.contextmanager
+def holding_worker(bare, disk, tmp_path, *flags, **variables):
+    source, library = Path(__file__).with_name("hold_renames.c"), tmp_path / "hold.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    environment = os.environ | {"LD_PRELOAD": str(library)} | variables
+    worker = subprocess.Popen(bare.command("worker", f"--outside={disk.url}", *flags), env=environment)
+    try:
+        yield
+    finally:
+        worker.kill()
+
+
+def test_a_ticket_outlasts_the_removal_of_all_copies(bare, disk, tmp_path):
+    outputs, gate = {"out": disk / "out"}, tmp_path / "gate"
+    with holding_worker(bare, disk, tmp_path, "--slots=1", RENAME_GATE=str(gate)):
+        old = submit(bare, [task("t", "echo old >out", outputs=outputs)])
+        eventually(gate.exists)
+        bare("fs", "rm", "-r", "/.outside")
+        with worker_of(bare, disk.path):
+            bare.run([task("t", "echo new >out", outputs=outputs)])
+        gate.unlink()
+        bare("job", "wait", old, code=1)
+    assert disk.get("out") == b"new\n"
+    bare("fs", "rm", "-r", "/.outside")
+    bare("fs", "stat", "/.outside", code=1)
+
+
+def test_an_earlier_job_does_not_win_between_a_rename_behind_a_link_and_its_commit(bare, disk, tmp_path):
+    (disk.path / "run7").mkdir()
+    (disk.path / "latest").symlink_to("run7")
+    with worker_of(bare, disk.path, "--slots=1"):
+        old, program = held_program(bare, tmp_path, "echo old >out", {"out": disk / "run7/x"})
+        gate = tmp_path / "renamed"
+        with holding_worker(bare, disk, tmp_path, "--slots=1", RENAMED_GATE=str(gate)):
+            new = submit(bare, [task("t", "echo new >out", outputs={"out": disk / "latest/x"})])
+            eventually(gate.exists)
+            program.touch()
+            bare("job", "wait", old, code=None)
+            state = f"select state from jobs where job = '{new}'"
+            eventually(lambda: gate.unlink(missing_ok=True) or bare.sql(state) != [["running"]])
+            bare("job", "wait", new)
+    assert disk.get("run7/x") == b"new\n"

@@ -28,6 +28,8 @@ pub struct Object {
     pub url: Url,
     /// Where it is, if `url` leads there through a link. See [`Location::url`].
     pub real: Option<Url>,
+    /// Whether its bytes can change while its version stays. No cache may then keep them.
+    pub hides_changes: bool,
     pub size: u64,
     /// An ETag, or a file's inode, size and times. It changes whenever the bytes do.
     pub version: String,

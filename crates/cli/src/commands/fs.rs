@@ -18,9 +18,13 @@ use tablestack_client::files::local_file::Target;
 use tablestack_client::files::{File, Files, SteadyFile, WriteOptions};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileError, Node};
+use tablestack_protocol::outside::COPIES;
 use tablestack_protocol::unix::Special;
 use tablestack_protocol::{Inode, Path, path};
 use tokio::signal::unix::{SignalKind, signal};
+
+/// Holds each URL's [ticket](tablestack_protocol::outside::Url::ticket).
+const TICKETS: &str = "/.outside/tickets";
 
 /// Work with the cluster's files
 #[derive(clap::Args)]
@@ -195,6 +199,7 @@ async fn run_verb(args: Args, client: &Client, global: &Global) -> anyhow::Resul
             explain_put(copied.map(|()| 0), force, || format!("cannot read {from}"))
         }
         Verb::Mv { from, to, force } => Ok(files.rename(&from, &to, force).await?),
+        Verb::Rm { path, recursive: true } if path.as_str() == COPIES => remove_copies(files, &path).await,
         Verb::Rm { path, recursive } => match files.delete(&path, recursive).await {
             Err(error) if matches!(error.named(), Some(FileError::IsADirectory(_))) => {
                 bail!("{error}; --recursive deletes it with all that it holds")
@@ -334,4 +339,24 @@ impl Description {
             .iter()
             .try_for_each(|target| output::line(format!("target   {}", escape::one_line(target))))
     }
+}
+
+/// A ticket keeps a stalled export off a later job's object, so it stays. An export checks its copy after it has posted its
+/// ticket, so the copies go first.
+async fn remove_copies(files: Files<'_>, top: &Path) -> anyhow::Result<()> {
+    for entry in files.list(top).await?.try_collect::<Vec<_>>().await? {
+        let path: Path = format!("{top}/{}", entry.name).parse()?;
+        if path.as_str() != TICKETS {
+            files.delete(&path, true).await?;
+        }
+    }
+    let has_tickets = match files.list(&TICKETS.parse()?).await {
+        Err(error) if error.named::<FileError>().is_some() => false,
+        tickets => pin!(tickets?).try_next().await?.is_some(),
+    };
+    match has_tickets {
+        true => eprintln!("{TICKETS} stays, since an export that it names may yet publish"),
+        false => files.delete(top, true).await?,
+    }
+    Ok(())
 }

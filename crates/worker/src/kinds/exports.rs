@@ -27,24 +27,41 @@ use tablestack_protocol::files::{FileOp, Node};
 use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::outside::{OutsideAccess, Url};
 use tablestack_protocol::seals::{Imprint, Seal, SealedResult};
-use tablestack_protocol::{Inode, codec};
+use tablestack_protocol::{Inode, Path, codec};
 
 /// How many files are exported at a time.
 const WINDOW: usize = 4;
 /// How many objects are compared with their receipts at a time.
 const LOOKS: usize = 16;
 
-/// Whether each receipt in the copy of `url` is for the version that is there now.
-pub async fn is_untouched(attempt: &Attempt, url: &Url, copy: &Tree) -> Result<bool, Setback> {
+/// `None` unless each receipt in the copy of `url` is for the version that is there now. Otherwise it gives the receipts
+/// at the real URLs of those files that lie behind links.
+pub async fn find_untouched(
+    attempt: &Attempt,
+    url: &Url,
+    copy: &Tree,
+) -> Result<Option<Vec<(Path, Node)>>, Setback> {
     let outside = outside_of(attempt)?;
     let receipts = copy.iter().filter(|(_, node)| node.exported().is_some());
     let receipts = receipts.filter_map(|(suffix, node)| Some((url.join(suffix).ok()?, node.clone())));
     let look = |(url, node): (Url, Node)| {
         let outside = outside.clone();
-        async move { outside.find(&url).await.map(|found| found.is_some_and(|it| it.object.has_receipt(&node))) }
+        async move { outside.find(&url).await.map(|found| Some(found?.object).filter(|it| it.has_receipt(&node))) }
     };
-    let looks = stream::iter(Vec::from_iter(receipts)).map(look).buffer_unordered(LOOKS);
-    Ok(looks.try_all(async |is_same| is_same).await?)
+    let mut looks = stream::iter(Vec::from_iter(receipts)).map(look).buffer_unordered(LOOKS);
+    let mut behind_links = Vec::new();
+    while let Some(object) = looks.try_next().await? {
+        let Some(object) = object else { return Ok(None) };
+        if let Some(real) = object.real.as_ref().filter(|_| copies::has_claims())
+            && let Some(node) = find_copy(attempt, real).await?
+        {
+            if !object.has_receipt(&node) {
+                return Ok(None);
+            }
+            behind_links.push((real.copy(), node));
+        }
+    }
+    Ok(Some(behind_links))
 }
 
 pub async fn run(attempt: &mut Attempt, outputs: Vec<Url>) -> Result<Outcome, AttemptError> {
@@ -57,7 +74,10 @@ pub async fn run(attempt: &mut Attempt, outputs: Vec<Url>) -> Result<Outcome, At
     for Exported { url, inode, .. } in &files {
         attempt.add_step(FileOp::Expect { path: url.copy(), inode: *inode }).await?;
     }
-    for Exported { url, real, imprint, version, .. } in files {
+    for Exported { url, real, imprint, version, ticket, .. } in files {
+        if let Some(ticket) = ticket {
+            ticket.remove_by_commit(attempt).await?;
+        }
         let imprint = Box::new(Imprint { exported: Some(stable_hash(&version)), ..imprint });
         if real != url {
             attempt.write_blocks(real.copy(), 0, Box::pin(stream::empty()), false).await?;
@@ -84,6 +104,8 @@ struct Exported {
     inode: Inode,
     imprint: Imprint,
     version: String,
+    /// Until the real URL has its receipt, only this keeps an earlier job's export from coming last.
+    ticket: Option<Ticket>,
 }
 
 /// The job's copies at and below `url`, and those that may have been.
@@ -183,7 +205,14 @@ async fn export(attempt: &Attempt, url: Url, real: Url, node: Node) -> Result<Ex
     if let Some(found) = before
         && (found.is_copy_of(&origin) || was_exported_before_restore(attempt, &found.object, &node).await?)
     {
-        return Ok(Exported { url, real, inode: node.inode, imprint, version: found.object.version });
+        let mut ticket = None;
+        if real != url {
+            ticket = Some(Ticket::post(attempt, &real, String::new()).await?);
+            if outside.find(&url).await?.map(|now| now.object.version) != over {
+                return Err(OutsideError::Changed(url).into());
+            }
+        }
+        return Ok(Exported { url, real, inode: node.inode, imprint, version: found.object.version, ticket });
     }
     let mut upload = outside.upload(&url, &origin).await?;
     let file = attempt.client().files().open_without_path(content);
@@ -199,7 +228,7 @@ async fn export(attempt: &Attempt, url: Url, real: Url, node: Node) -> Result<Ex
         require_current().await?;
         return Err(error.into());
     }
-    let ticket = match upload.ticket().await? {
+    let mut ticket = match upload.ticket().await? {
         Some(text) => Some(Ticket::post(attempt, &real, text).await?),
         None => None,
     };
@@ -208,10 +237,10 @@ async fn export(attempt: &Attempt, url: Url, real: Url, node: Node) -> Result<Ex
         Ok(()) => Ok(upload.publish(over).await?),
         Err(setback) => Err(setback),
     };
-    if let Some(ticket) = ticket {
+    if let Some(ticket) = ticket.take_if(|_| real == url || published.is_err()) {
         ticket.remove(attempt).await?;
     }
-    Ok(Exported { url, real, inode: node.inode, imprint, version: published? })
+    Ok(Exported { url, real, inode: node.inode, imprint, version: published?, ticket })
 }
 
 /// A restore forgets the jobs that came after its backup, but their objects stay. So a job that it has set back replaces no

@@ -20,6 +20,7 @@ use tablestack_protocol::exchange::{self, Blame};
 use tablestack_protocol::files::{FileError, Node};
 use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::outside::{OutsideAccess, Url, name_of};
+use tablestack_protocol::remnants::is_given;
 use tablestack_protocol::{Inode, Path};
 
 /// How many inputs are looked up at a time, and how many small objects are fetched.
@@ -124,7 +125,8 @@ pub struct KeptInputs(BTreeSet<Path>);
 impl KeptInputs {
     pub fn of(attempt: &Attempt, inputs: &[Input]) -> KeptInputs {
         let items = inputs.iter().filter(|_| attempt.assignment.reuses).flat_map(|input| &input.items);
-        KeptInputs(items.filter_map(|item| Some(item.object.as_ref()?.url.copy())).collect())
+        let objects = items.flat_map(|item| &item.object);
+        KeptInputs(objects.flat_map(|it| it.real.iter().chain([&it.url])).map(Url::copy).collect())
     }
 
     pub fn require_spared<'a>(
@@ -272,7 +274,48 @@ async fn pin_one(attempt: &Attempt, name: String, url: Url) -> Result<InputFolde
             |it: &Item| it.made.is_some() || node.exported().is_none() || it.time == Some(node.created_at);
         is_shown && items.get(suffix).is_some_and(is_output)
     });
-    Ok(InputFolder::of_url(Input { name, items: items.into_values().collect() }, &url, copies.tree))
+    let mut real_paths = BTreeMap::new();
+    for (suffix, real, node) in copies_behind_links(attempt, &items).await? {
+        require_not_lost(attempt, real.as_str(), &node)?;
+        let (task, item) = (&attempt.assignment, &items[&suffix]);
+        let is_output =
+            item.object.as_ref().is_some_and(|it| it.has_receipt(&node) || it.time == node.created_at);
+        let is_given = url.join(&suffix).is_ok_and(|it| is_given(&task.given, it.copy().as_str()));
+        if task.reuses && is_output && !is_given && !copies.tree.contains_key(&suffix) {
+            real_paths.insert(suffix.clone(), real.copy());
+            copies.tree.insert(suffix, node);
+        }
+    }
+    Ok(InputFolder::of_url(
+        Input { name, items: items.into_values().collect() },
+        &url,
+        copies.tree,
+        real_paths,
+    ))
+}
+
+/// For each file that lies behind a link: its suffix, its real URL, and the copy there, which says whose output it is.
+async fn copies_behind_links(
+    attempt: &Attempt,
+    items: &BTreeMap<String, Item>,
+) -> Result<Vec<(String, Url, Node)>, AttemptError> {
+    let mut folders = BTreeMap::<Url, Vec<(String, Url)>>::new();
+    for (suffix, item) in items.iter().filter(|_| copies::has_claims()) {
+        if let Some(real) = item.object.as_ref().and_then(|it| it.real.clone()) {
+            folders.entry(real.parent()).or_default().push((suffix.clone(), real));
+        }
+    }
+    // No job has written into most folders.
+    let looks = stream::iter(folders)
+        .map(|(folder, files)| async move { find_copy(attempt, &folder).await.map(|it| it.map(|_| files)) });
+    let written: Vec<_> = looks.buffered(WINDOW).try_collect().await?;
+    let looks =
+        stream::iter(Vec::from_iter(written.into_iter().flatten().flatten())).map(
+            |(suffix, real)| async move {
+                find_copy(attempt, &real).await.map(|node| Some((suffix, real, node?)))
+            },
+        );
+    Ok(looks.buffered(WINDOW).try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
 }
 
 /// Writes the objects among the `inputs` into the sandbox.

@@ -38,12 +38,24 @@ pub struct InputFolder {
     open_since: Option<Time>,
     /// What a URL holds. The `tree` then has only the copies of those items that are jobs' outputs.
     outside: Option<Vec<Item>>,
+    /// Where those copies lie that belong to the real URL of a file behind a link.
+    real_paths: BTreeMap<String, Path>,
 }
 
 impl InputFolder {
     /// A URL as [`Remnants`](super::remnants::Remnants) sees it. It may be that of a single file.
-    pub fn of_url(Input { name, items }: Input, url: &Url, tree: Tree) -> InputFolder {
-        InputFolder { name, path: url.copy(), tree, open_since: None, outside: Some(items) }
+    pub fn of_url(
+        Input { name, items }: Input,
+        url: &Url,
+        tree: Tree,
+        real_paths: BTreeMap<String, Path>,
+    ) -> InputFolder {
+        InputFolder { name, path: url.copy(), tree, open_since: None, outside: Some(items), real_paths }
+    }
+
+    /// The path of a node of its `tree`.
+    pub fn path_of(&self, suffix: &str) -> Result<Path, AttemptError> {
+        self.real_paths.get(suffix).cloned().map_or_else(|| path_within(&self.path, suffix), Ok)
     }
 
     pub fn sight(&self) -> Sight {
@@ -76,7 +88,14 @@ impl InputFolder {
                     )
                     .map_err(|error| flaw(&name, error))?;
                 }
-                return Ok(InputFolder { name, path, tree, open_since, outside: None });
+                return Ok(InputFolder {
+                    name,
+                    path,
+                    tree,
+                    open_since,
+                    outside: None,
+                    real_paths: BTreeMap::new(),
+                });
             }
         }
     }

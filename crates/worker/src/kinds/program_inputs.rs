@@ -110,7 +110,10 @@ async fn place(
     sandbox: &mut dyn Sandbox,
     inputs: &mut [Input],
 ) -> Result<(), AttemptError> {
-    let cost_if_large = |input: &Input| Some(input.bytes(ITEM_COST)).filter(|&cost| cost >= LARGE_COST);
+    let may_be_kept =
+        |input: &Input| !input.items.iter().flat_map(|it| &it.object).any(|it| it.hides_changes);
+    let cost_if_large =
+        |input: &Input| Some(input.bytes(ITEM_COST)).filter(|&cost| cost >= LARGE_COST && may_be_kept(input));
     inputs.sort_by_cached_key(|input| Reverse(cost_if_large(input)));
     let costs: Vec<_> = inputs.iter().take(LARGE_INPUTS).map_while(cost_if_large).collect();
     let is_worthwhile = costs.iter().sum::<u64>() >= WORTHWHILE_COST;

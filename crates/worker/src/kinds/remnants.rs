@@ -109,7 +109,7 @@ impl<'a> Remnants<'a> {
         let others = shown.filter(|(suffix, node)| {
             node.last_job() != Some(self.job) && (node.is_output() || is_empty_directory(suffix))
         });
-        others.chain(own).map(|(suffix, node)| Ok((path_within(&folder.path, suffix)?, node))).collect()
+        others.chain(own).map(|(suffix, node)| Ok((folder.path_of(suffix)?, node))).collect()
     }
 
     /// Fails if a later job has replaced something in the folder that this job may have made. The task's own outputs are

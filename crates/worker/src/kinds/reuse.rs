@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, HashSet};
 use tablestack_client::Error;
 use tablestack_protocol::capture::Captured;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::files::{FileError, Node};
+use tablestack_protocol::files::{FileError, FileOp, Node};
 use tablestack_protocol::outside::{Url, is_copy};
 use tablestack_protocol::path::ancestors;
 use tablestack_protocol::seals::{Imprint, SealedResult};
@@ -115,11 +115,12 @@ impl OldOutputs {
         };
         let found = fitting(&recipe.run_by(present), None).or_else(|| fitting(recipe, trusted));
         let Some((sealed, executable)) = found else { return Ok(None) };
+        let mut behind_links = Vec::new();
         for OldOutput { url, tree, .. } in &self.found {
             let Some(url) = url else { continue };
-            match exports::is_untouched(attempt, url, tree).await {
-                Ok(true) => {}
-                Ok(false) => return Ok(None),
+            match exports::find_untouched(attempt, url, tree).await {
+                Ok(Some(receipts)) => behind_links.extend(receipts),
+                Ok(None) => return Ok(None),
                 Err(setback) => return Err(setback.settle(attempt).await),
             }
         }
@@ -128,6 +129,12 @@ impl OldOutputs {
         }
         for OldOutput { path, tree, .. } in &self.found {
             expect_tree(attempt, path, tree).await?;
+        }
+        // No earlier job may write these files by their real URLs either.
+        for (path, node) in behind_links {
+            let Some(imprint) = node.sealed().map(|it| Box::new(it.imprint)) else { continue };
+            attempt.add_step(FileOp::Expect { path: path.clone(), inode: node.inode }).await?;
+            attempt.add_step(FileOp::Seal { path, imprint }).await?;
         }
         let displaced = self.inside().find_map(|old| old.top().displaced());
         // Format 12 has no field for the executable that is trusted, so the seal must cover it from now on.

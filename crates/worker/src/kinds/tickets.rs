@@ -47,6 +47,12 @@ impl Ticket {
         Ok(Ticket { path, inode: node.ok_or_else(|| OutsideError::Changed(url.clone()))?.inode, text })
     }
 
+    /// The attempt begins again if another export has revoked the ticket by then.
+    pub async fn remove_by_commit(self, attempt: &mut Attempt) -> Result<(), AttemptError> {
+        attempt.add_step(FileOp::Expect { path: self.path.clone(), inode: self.inode }).await?;
+        attempt.delete(self.path).await
+    }
+
     /// Leaves another that has taken its place.
     pub async fn remove(self, attempt: &Attempt) -> Result<(), AttemptError> {
         let expect = FileOp::Expect { path: self.path.clone(), inode: self.inode };

@@ -175,8 +175,14 @@ impl Bucket {
 
     fn now(&self, url: &Url) -> Option<Found> {
         let (version, tag) = lock(&self.0).objects.get(url)?.last()?.clone();
-        let object =
-            Object { url: url.clone(), real: None, size: version.len() as u64, version, time: Time(0) };
+        let object = Object {
+            url: url.clone(),
+            real: None,
+            hides_changes: false,
+            size: version.len() as u64,
+            version,
+            time: Time(0),
+        };
         Some(Found { object, tag: Some(tag) })
     }
 }
