@@ -12,7 +12,7 @@ use tablestack_wire::cost::Class;
 use tablestack_wire::frames::{Ask, Wait};
 use tablestack_wire::procedure::{Call, CallId, Invocation, Procedure, Read};
 use tablestack_wire::{PartitionId, Refusal, codec};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
 /// How long a leader holds a read that waits. A leader that stalls meanwhile is noticed this much later.
 const LONG_POLL: Duration = Duration::from_secs(1);
@@ -182,7 +182,9 @@ impl Driver {
             let id = if errand.is_unsure { id.unsure() } else { id };
             note(id);
             let ask = |id| envelope.clone().around(partition, self.invocation(Some(id), &call));
+            let left = errand.time_left();
             let mut answer = errand.run(ask(id)).await;
+            errand.renew_if_outlasted(began, left);
             // Queries can hold an unsure save back again and again, so it stays one no longer than it must.
             while errand.is_unsure && matches!(answer, Err(Error::Refused(Refusal::Busy))) {
                 errand.pause(Refusal::Busy).await?;
@@ -192,7 +194,10 @@ impl Driver {
             let answer = match answer {
                 Err(Error::Refused(Refusal::Parked)) => {
                     let patience = if has_expired { errand.time_left() } else { self.timeout() };
-                    match self.await_answer(partition, id, patience).await {
+                    let asked_at = Instant::now();
+                    let answer = self.await_answer(partition, id, patience).await;
+                    errand.renew_if_outlasted(asked_at, patience);
+                    match answer {
                         // A lookup's answer is not kept for long, but a lookup is safe to repeat.
                         Err(Error::OutcomeUnknown { cause, .. }) if class == Class::Lookup => {
                             errand.pause(cause).await?;
@@ -242,12 +247,28 @@ impl Driver {
         Ok(())
     }
 
-    async fn await_answer(&self, partition: PartitionId, id: CallId, patience: Duration) -> Result<Bytes> {
-        let cause = match timeout(patience, self.wait_for(partition, AwaitAnswer { id })).await {
-            Ok(Ok(answer)) => return Ok(answer?),
-            Ok(Err(Error::Unavailable { cause, .. })) => cause,
-            Ok(Err(error)) => error.to_string(),
-            Err(_) => Refusal::Parked.to_string(),
+    /// The question may wait its turn on a slow link, so only the partition's word shows that the call is still parked.
+    pub(crate) async fn await_answer(
+        &self,
+        partition: PartitionId,
+        id: CallId,
+        patience: Duration,
+    ) -> Result<Bytes> {
+        let (began, read) = (Instant::now(), self.invocation(None, &AwaitAnswer { id }));
+        let cause = loop {
+            let (asked_at, left) = (Instant::now(), patience.saturating_sub(began.elapsed()));
+            let ask =
+                Ask::Read { partition, read: read.clone(), wait_ms: left.min(LONG_POLL).as_millis() as u32 };
+            let answer = Errand::new(self, partition).with_time_left(left).run(ask).await;
+            match self.take_answer::<AwaitAnswer>(partition, answer) {
+                Ok(answer) => return Ok(answer?),
+                Err(Error::Refused(Refusal::NotYet)) if began.elapsed() < patience => {
+                    sleep_until(asked_at + left.min(LONG_POLL / 10)).await
+                }
+                Err(Error::Refused(Refusal::NotYet)) => break Refusal::Parked.to_string(),
+                Err(Error::Unavailable { cause, .. }) => break cause,
+                Err(error) => break error.to_string(),
+            }
         };
         Err(Error::OutcomeUnknown { partition, cause })
     }
@@ -404,7 +425,7 @@ mod tests {
 
         let mut stuck = Vec::new();
         for (name, step) in steps() {
-            stuck.extend(timeout(Duration::from_secs(60), step).await.err().map(|_| name));
+            stuck.extend(tokio::time::timeout(Duration::from_secs(60), step).await.err().map(|_| name));
         }
         assert_eq!(stuck, [""; 0]);
     }

@@ -104,6 +104,12 @@ impl<'a> Errand<'a> {
         Errand { is_growth, is_vital, is_lookup, ..self }
     }
 
+    /// For a request that goes on with a wait which others have begun.
+    pub fn with_time_left(self, left: Duration) -> Errand<'a> {
+        let started = self.started.checked_sub(self.driver.timeout().saturating_sub(left));
+        Errand { started: started.unwrap_or(self.started), ..self }
+    }
+
     /// Has each try show the tickets for what the request reaches for.
     pub fn reaching(self, request: impl FnOnce(Reaches)) -> Errand<'a> {
         let shown = self.driver.directory().wallet.show(self.driver.acts_for.clone(), request);
@@ -362,6 +368,13 @@ impl<'a> Errand<'a> {
     /// The partition has said that no try so far has taken effect, or ever will.
     pub fn end_doubt(&mut self) {
         self.in_doubt = false;
+    }
+
+    /// Only a link that keeps moving lets a wait outlast its `patience`. What comes of that wait then has a timeout of its own.
+    pub fn renew_if_outlasted(&mut self, began: Instant, patience: Duration) {
+        if began.elapsed() > patience.saturating_add(LAST_MOMENT) {
+            self.started = Instant::now();
+        }
     }
 
     pub fn time_left(&self) -> Duration {

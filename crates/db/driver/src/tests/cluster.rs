@@ -14,6 +14,7 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tablestack_net::{FrameError, FrameReader, FrameWriter};
+use tablestack_wire::builtin::AwaitAnswer;
 use tablestack_wire::cluster::{ClusterMap, Health, Store, StoreStatus};
 use tablestack_wire::content::{BeginUpload, NewContent, Striped};
 use tablestack_wire::frames::{Ask, Request, Response, Tell};
@@ -264,6 +265,8 @@ impl State {
             })
         } else if let Some(BeginUpload { .. }) = opened(invocation) {
             codec::encode(&UPLOAD)
+        } else if let Some(AwaitAnswer { .. }) = opened(invocation) {
+            codec::encode(&Answer::Ok(Bytes::new()))
         } else {
             Bytes::new()
         }

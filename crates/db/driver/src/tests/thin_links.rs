@@ -80,6 +80,22 @@ async fn a_heartbeat_does_not_wait_behind_a_large_call() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_parked_call_hears_its_answer_behind_a_large_call() {
+    let cluster = Cluster::of_three_stores();
+    cluster.state().thin = HOLDERS.into();
+    let driver = hasty_driver(&cluster).await;
+    let parked = async {
+        sleep(BLOCK_TIME / 8).await;
+        let began = Instant::now();
+        driver.await_answer(WORK, driver.new_call_id(), driver.timeout()).await.unwrap();
+        began.elapsed()
+    };
+    let large = driver.call_with(WORK, TouchUploads { uploads: Vec::new() }, block());
+    let (large, took) = future::join(large, parked).await;
+    assert!(large.is_ok() && took > driver.timeout(), "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_block_that_finds_no_room_is_told_so_though_an_earlier_try_went_unanswered() {
     let cluster = Cluster::of_three_stores();
     cluster.set(&HOLDERS, Mood::Silent);
