@@ -145,7 +145,8 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
     /// Like [`push`](Self::push), but blocks are sent from where they lie.
     pub fn push_request(&mut self, request: Request) -> Result<(), FrameError> {
         make_if_missing(&mut self.frames.bytes);
-        self.frames.push_request(request, self.format)
+        // A program may have agreed to a newer format with another cluster.
+        Format::in_force().min(self.format).during(|| self.frames.push_request(request, self.format))
     }
 
     /// How many bytes wait for a flush.
@@ -266,6 +267,19 @@ mod tests {
         let mut plain = Vec::new();
         append_frame(&put(&[70_001]), &mut plain).unwrap();
         assert!(encoded(put(&[70_001]), Format(14)).await == plain);
+    }
+
+    #[tokio::test]
+    async fn a_request_is_in_no_format_that_the_other_end_lacks() {
+        let (holder, volume, piece, cached) = (HolderId(1), Default::default(), None, None);
+        let ask = Ask::Get { holder, volume, offset: 0, len: 1, checksum: 0, piece, cached };
+        let request = Request { id: 1, stamp: Stamp::default(), ask };
+        let sent_after = |agreed: Format| {
+            let mut writer = FrameWriter::new(Vec::new()).for_format(Format(13));
+            agreed.as_process(|| writer.push_request(request.clone()).unwrap());
+            async move { writer.flush().await.map(|()| writer.into_sink()).unwrap() }
+        };
+        assert_eq!(sent_after(Format::CURRENT).await, sent_after(Format(13)).await);
     }
 
     #[tokio::test]
