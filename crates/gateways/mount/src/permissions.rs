@@ -52,7 +52,9 @@ impl User {
     pub fn attributes_in(self, parent: &Entry, mode: u32, is_directory: bool) -> Result<Attributes> {
         self.require(parent, WRITE | SEARCH)?;
         let above = parent.ownership();
-        let (inherited, is_owned) = (above.mode & SET_GROUP, !self.owns_everything);
+        // Linux and git go by the owner that is shown, so another user's new names must be shown as that user's.
+        let is_owned = !self.owns_everything || self.id != rustix::process::geteuid().as_raw();
+        let inherited = above.mode & SET_GROUP;
         Ok(Attributes {
             mode: Some(mode as u16 & 0o7777 | if is_directory { inherited } else { 0 }),
             user: is_owned.then_some(self.id),

@@ -81,6 +81,15 @@ def mode_of_a_working_directory():
         assert user.ask(call) == expected, call
 
 
+def owner_of_a_new_file():
+    (THERE / "work").mkdir()
+    (THERE / "work").chmod(0o777)
+    user = Remote(HERE / "work")
+    user.do("if os.geteuid() == 0: os.setgroups([]); os.setgid(65534); os.setuid(65534)")
+    assert user.ask("os.system('echo 1 >x && cp -p x y')") == 0
+    assert user.ask("os.stat('y').st_uid == os.geteuid()")
+
+
 def order_of_times():
     names = ["data", "more", "index"]
     for mode, save in itertools.product(["wb", "ab"], ["index.close()", "os.fchmod(index.fileno(), 0o600)"]):

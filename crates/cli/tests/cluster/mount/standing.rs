@@ -34,6 +34,12 @@ fn a_chmod_reaches_those_who_stand_in_the_directory() {
 }
 
 #[test]
+fn another_users_new_file_is_that_users() {
+    let flags: &[&str] = if rustix::process::geteuid().is_root() { &["--allow-other"] } else { &[] };
+    play_from("standing.py", "owner_of_a_new_file", flags);
+}
+
+#[test]
 fn a_programs_files_are_dated_in_the_order_of_their_last_writes() {
     play_from("standing.py", "order_of_times", &[]);
 }
