@@ -390,6 +390,10 @@ impl Job {
         self.home.wait(python, self.client.jobs().close_patiently(&self.job))
     }
 
+    fn await_close(&self, python: Python<'_>) -> PyResult<()> {
+        self.home.wait(python, self.client.jobs().await_close(&self.job))
+    }
+
     /// Returns once every partition has heard. It does nothing to a job that has ended.
     fn cancel(&self, python: Python<'_>) -> PyResult<()> {
         self.home.wait(python, async {

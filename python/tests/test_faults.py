@@ -178,6 +178,32 @@ def test_a_job_is_cancelled_and_removed_though_one_of_its_partitions_is_down(clu
             client.attach("doomed")
 
 
+def test_close_returns_only_when_no_partition_takes_tasks(cluster, tmp_path):
+    def run(*arguments):
+        subprocess.run([cluster.program, *arguments, "--dir", tmp_path], check=True, capture_output=True)
+
+    with contextlib.ExitStack() as ending:
+        ending.callback(run, "down")
+        run("up", "--stores=2", "--replicas=1", "--workers=0", "--partitions=4")
+        client = ending.enter_context(tablestack.Client(tmp_path / "access.toml"))
+        job, other = client.executor("closing"), client.attach("closing")
+        other.submit(abs, 0), other.flush()
+        nodes = json.loads((tmp_path / "nodes.json").read_text())
+        (store,) = [node["pid"] for node in nodes if node["name"] == "store-2"]
+        os.kill(store, signal.SIGSTOP)
+        try:
+            until(lambda: has_stopped(store))
+            closing = ending.enter_context(concurrent.futures.ThreadPoolExecutor()).submit(job.close)
+            has_returned = concurrent.futures.wait([closing], 3).done
+        finally:
+            os.kill(store, signal.SIGCONT)
+        closing.result()
+        with pytest.raises(tablestack.Error, match="closed"):
+            other.submit(abs, 1), other.flush()
+        job.cancel()
+        assert not has_returned
+
+
 def test_a_function_does_not_fail_while_the_only_copy_of_its_input_is_away(tmp_path):
     began, go, data = tmp_path / "began", tmp_path / "go", os.urandom(60_000)
 

@@ -11,6 +11,7 @@ import random
 import resource
 import shutil
 import signal
+import subprocess
 import sys
 import threading
 from pathlib import Path
@@ -552,3 +553,26 @@ CALLS = (
 
 def test_a_callbacks_default_is_still_its_global(executor):
     assert [executor.submit(*call).result() for call in notebook(DEFAULTS)["CALLS"]] == [True] * 3
+
+
+def test_a_seeded_closure_in_a_result_gives_its_takers_the_same_numbers_in_each_run(cluster):
+    def make():
+        generator = random.Random(7)
+        return lambda: generator.random()
+
+    def run():
+        with cluster.executor() as executor:
+            draw = executor.submit(make)
+            return [it.result() for it in [executor.submit(lambda it: it(), draw) for _ in range(4)]]
+
+    first = run()
+    assert len({*first}) == 4 and run() == first
+
+
+def test_a_functions_tool_finds_the_task_and_the_attempt_as_a_program_does(lone):
+    def ask():
+        return os.getpid(), subprocess.getoutput("echo $TABLESTACK_TASK $TABLESTACK_ATTEMPT")
+
+    with lone.executor() as executor:
+        pids, lines = zip(*[executor.options(id=id).submit(ask).result() for id in "ab"])
+    assert lines == ("a 1", "b 1") and pids[0] == pids[1]

@@ -59,6 +59,28 @@ class Known(enum.EnumMeta):
     def __iter__(cls): return (it for it in super().__iter__() if it.name != "UNKNOWN")
 class Tabled(type):
     def __new__(meta, name, bases, body, *, table): return super().__new__(meta, name, bases, body | {"table": table})
+TOOLS, RUNS, STAGES, BY_GROUP, FIELDS, CODES, WORDS, TABLES, COUNTED = {}, {}, [], {}, {}, {}, [], {}, {}
+class Tool:
+    name = "plain"
+    def run(self): return "base"
+    def __init_subclass__(cls, name=None, group="none", abstract=False):
+        COUNTED[cls] = 0
+        if not abstract:
+            TOOLS[name or cls.name], RUNS[cls.__name__] = cls, cls.run
+            STAGES.append(cls), BY_GROUP.setdefault(group, []).append(cls)
+class Usual(Tool): pass
+class Field:
+    def __set_name__(self, owner, name): FIELDS.setdefault(owner, {})[name] = self
+class Coded(enum.Enum):
+    def __init__(self, code): CODES[code] = self
+class Worded:
+    def __init_subclass__(cls, word="none"): WORDS.append(word)
+class Filing(type):
+    def __new__(meta, name, bases, body):
+        TABLES[body.get("table")] = kind = super().__new__(meta, name, bases, body)
+        return kind
+QUEUE = collections.deque()
+def queued(): return len(QUEUE)
 """
 IMPORTS = "import abc, collections, dataclasses, enum, functools, typing, lab, tablestack\n"
 # Each case defines `work`, which is called three times, or `run`.
@@ -222,6 +244,18 @@ def work(cutoff):
     return found, is_missing, bool(HELD), lab.held()
 def run(executor): return [*executor.map(work, [1, 2]), executor.submit(work, 3).result()]
 """,
+    "imported_object_beside_a_future": """
+from lab import TABLE
+def work(_): return lab.load(), TABLE
+def run(executor):
+    given = executor.submit(int)
+    return [executor.submit(work, given if isinstance(given, tablestack.Future) else 0).result() for _ in range(3)]
+""",
+    "imported_object_that_an_earlier_task_has_filled": """
+from lab import TABLE
+def work(): return lab.load(), TABLE
+def run(executor): return [executor.submit(it).result() for it in (lab.load, work, work)]
+""",
     "imported_objects_that_the_program_has_changed": """
 from lab import CONFIG, SETTINGS
 SETTINGS["cutoff"] = CONFIG.cutoff = 7
@@ -305,6 +339,39 @@ class Fastq(lab.Reader):
     suffixes, steps = ("fq", "fastq"), ["open"]
 def work(): return Fastq.steps, lab.READERS
 """,
+    "hook_of_a_module_that_reads_keywords_and_methods": """
+class Mapper(lab.Tool, abstract=True): pass
+class Bwa(Mapper, name="bwa", group="dna"):
+    def run(self): return "bwa"
+class Star(Mapper, name="star", group="rna"): pass
+class Quiet(lab.Tool, name="quiet"):
+    def __init_subclass__(cls): pass
+class Unlisted(Quiet): pass
+lab.COUNTED[Bwa] += 1
+def work():
+    used = Unlisted, Star, Bwa
+    return [*lab.TOOLS.items()], lab.STAGES, lab.BY_GROUP, {name: it(None) for name, it in lab.RUNS.items()}, used
+""",
+    "registries_that_no_hook_feeds": """
+class Row:
+    depth = lab.Field()
+class Code(lab.Coded): PASS, FAIL = 1, 2
+class Reads(metaclass=lab.Filing): table = "reads"
+def work(): return lab.FIELDS[Row]["depth"] is Row.depth, Code.PASS, lab.CODES, Reads, lab.TABLES
+""",
+    "tags_of_yaml": """
+import yaml
+class Run(yaml.YAMLObject): yaml_tag, yaml_loader = "!run", yaml.SafeLoader
+def work(): return type(yaml.safe_load("!run {}")) is Run, Run in yaml.Dumper.yaml_representers
+""",
+    "changed_imported_object_that_one_side_uses": """
+from lab import SETTINGS, TABLE
+SETTINGS["cutoff"] = 7
+lab.load()
+def work():
+    SETTINGS["cutoff"], _ = 8, lab.load()
+    return SETTINGS, TABLE
+""",
     "metaclasses_of_enums": """
 class Lenient(lab.Known):
     def __getitem__(cls, name): return super().__getitem__(name.upper())
@@ -348,6 +415,33 @@ def python(lone, tmp_path):
 @pytest.mark.parametrize("case", CASES)
 def test_a_script_gives_what_a_process_pool_gives(python, case, is_file):
     python(RUN + CASES[case] + COMPARE, is_file=is_file)
+
+
+REFUSED = {
+    "from lab import HELD\nHELD['m'] = 1\ndef work(): HELD['n'] = 2; return lab.held()": "changed lab.HELD",
+    "from lab import HELD\nHELD['m'] = 1\ndef work(): lab.set_held(2); return HELD": "changed lab.HELD",
+    "from lab import CONFIG, cutoffs\ndef work(it=CONFIG): CONFIG.cutoff = 2; return cutoffs()": "changed lab.CONFIG",
+    "from lab import QUEUE\ndef work(): QUEUE.append(1); return lab.queued()": "changed lab.QUEUE",
+    "class Mine(lab.Worded, word='mine'): pass\ndef work(): return Mine, lab.WORDS": "lab.WORDS would get other",
+}
+
+
+@pytest.mark.parametrize("case", REFUSED)
+def test_a_task_fails_rather_than_give_what_a_pool_does_not(python, case):
+    run = "with tablestack.Client() as client, client.executor() as job: print(job.submit(work).exception())"
+    assert REFUSED[case] in python(f"{case}\n{run}")
+
+
+def test_a_spawned_function_has_the_imported_object_that_its_parent_has_changed(python):
+    python(
+        "from lab import COUNTS\n"
+        "def count(n):\n"
+        "    lab.COUNTS['n'] += 1\n"
+        "    return COUNTS['n'], n and tablestack.current_task().spawn(count, n - 1)\n"
+        "with tablestack.Client() as client, client.executor() as executor:\n"
+        "    seen, child = executor.submit(count, 1).result()\n"
+        "    assert (seen, executor.future(child).result()[0]) == (1, 2)\n"
+    )
 
 
 RESUMED = """

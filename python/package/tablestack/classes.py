@@ -18,7 +18,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from . import copies
+from . import copies, registries
 
 # What loading an instance may call, in the order in which it is put in place.
 _FOR_INSTANCES = (
@@ -75,12 +75,15 @@ def _reduce(kind: Any) -> Any:
         for names in _needed_by_instances(kind, attributes)
     ]
     extra: dict[str, Any] = {"qualname": kind.__qualname__}
+    last: dict[str, Any] = {}
+    if filing := registries.filing_of(kind):
+        extra["registries"], last["registries"] = filing
     if is_enum:
         extra |= _outline_of_enum(kind)
         steps.insert(0, Step(fill, kind, ({}, {"is_early": True, **_members(kind)})))
     elif types.resolve_bases(arguments[2]) == kind.__bases__:
         arguments[3].update(_body(kind, attributes))
-    return make, (*arguments[:-1], extra), after(steps, (attributes, {})), None, None, fill
+    return make, (*arguments[:-1], extra), after(steps, (attributes, last)), None, None, fill
 
 
 def _is_of_a_base_too(kind: type, name: str, item: object) -> bool:
@@ -104,9 +107,11 @@ def _body(kind: type, attributes: dict[str, Any]) -> dict[str, Any]:
     The hook gets copies, since what it does to the class has come along.
     """
     own, body = vars(kind), {}
-    if type(kind) in (type, abc.ABCMeta) and any(
-        "__init_subclass__" in vars(it) and not travels(it) for it in kind.__mro__[1:-1]
-    ):
+    metas = [it for it in type(kind).__mro__ if it not in (type, abc.ABCMeta, object)]
+    has_hook = any("__init_subclass__" in vars(it) and not travels(it) for it in kind.__mro__[1:-1])
+    # A metaclass that builds its classes would build on what it has built already.
+    builds = any(vars(it).keys() & {"__new__", "__prepare__"} for it in metas)
+    if not builds and (has_hook or any("__init__" in vars(it) and not travels(it) for it in metas)):
         names = [name for name in attributes if name[:2] != "__" and name != "_abc_impl"]
         body = {name: copy.deepcopy(attributes[name]) for name in names if _is_data(attributes[name])}
     if "__slots__" in own:

@@ -23,6 +23,8 @@ from cloudpickle import cloudpickle
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS as _ids
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID as _by_id
 
+from . import registries
+
 # Values of these types have no parts and cannot change.
 PLAIN = frozenset({int, float, str, bytes, bool, type(None)})
 IS_HEAP_TYPE = 1 << 9
@@ -165,7 +167,7 @@ class Load:
             return kind
 
         constants = [name for name in body if not name.startswith("__")]
-        return self._get(id, (_identify(meta, *bases), body.get("__slots__")), make, constants)
+        return self._get(id, (_identify(meta, *bases), body.get("__slots__")), make, constants, extra)
 
     def make_enum(
         self, bases: Any, name: str, qualname: str, values: Any, module: str, id: str, extra: Any
@@ -180,15 +182,16 @@ class Load:
 
         members, meta = (extra or {}).get("members"), (extra or {}).get("meta", type(bases[-1]))
         held = [(name, repr(data)) for name, _, data in members] if members else [*values]
-        return self._get(id, (_identify(meta, *bases), held), make, ())
+        return self._get(id, (_identify(meta, *bases), held), make, (), extra)
 
-    def _get(self, id: str, shape: object, make: Any, constants: Iterable[str]) -> Any:
+    def _get(self, id: str, shape: object, make: Any, constants: Iterable[str], extra: Any) -> Any:
         kind = _find(id)
         is_current = kind is not None and (kind not in _outlines or _by_id.get(_ids[kind]) is kind)
         if kind is not None and (kind in self._filled or is_current and self._is_value):
             return kind
         if kind is None or kind not in _outlines or _outlines[kind][1] != shape:
-            kind = make()
+            tables = registries.Tables((extra or {}).get("registries", ()))
+            tables.undo_misfiling(kind := make())
             _outlines[kind] = frozenset(vars(kind)).difference(constants), shape
         elif isinstance(kind, abc.ABCMeta):
             kind._abc_registry_clear()  # type: ignore[attr-defined]
@@ -218,6 +221,8 @@ class Load:
                     abc.ABCMeta.register(kind, virtual)
             elif name not in members:
                 assign(kind, name, item)
+        for filed in extra.get("registries", ()):
+            registries.file(*filed)
         return kind
 
 

@@ -6,6 +6,7 @@ refer to the copy. So no module is changed, and an argument is never the module'
 
 from __future__ import annotations
 
+import contextlib
 import copyreg
 import dataclasses
 import enum
@@ -39,10 +40,15 @@ _VALUES = operator.methodcaller("values")
 _modules: tuple[object, list[dict[str, Any]]] = None, []
 # For those, the first module and name that each of their objects has, by `id`.
 _index: tuple[object, dict[int, tuple[str, str]]] = None, {}
-# For each module, its objects as they were when a call first named them.
+# For each module, its objects as its import left them, and as they were when a call first named them.
+_imported: weakref.WeakKeyDictionary[ModuleType, dict[str, _Outline | None]] = weakref.WeakKeyDictionary()
 _first: weakref.WeakKeyDictionary[ModuleType, dict[str, _Outline | None]] = weakref.WeakKeyDictionary()
+# An import notes no object with more parts than this, since no call may ever name it.
+_MOST_NOTED = 20_000
 # The names that the call being loaded has from modules: the script's globals, the object's home, and the name.
 named: list[tuple[dict[str, Any], str, str]] = []
+# Those of the last call that have stayed copies, each with the copy and the module's object.
+_unbound: list[tuple[str, tuple[object, object]]] = []
 _cannot_be_imported: set[str] = set()
 
 
@@ -54,7 +60,7 @@ def is_importable(space: dict[str, Any]) -> bool:
     return name not in ("__main__", "__mp_main__") and cloudpickle._should_pickle_by_reference(module)
 
 
-def _is_ordinary(kind: Any) -> bool:
+def is_ordinary(kind: Any) -> bool:
     """Whether all that an instance has is in its `__dict__`."""
     return (
         kind.__new__ is object.__new__
@@ -105,7 +111,7 @@ def naming(space: object, home: tuple[str, str], name: str) -> Step:
 
 def is_sentinel(item: object) -> bool:
     """It has no state to lose, and no methods that could give it any."""
-    if not _is_ordinary(kind := type(item)) or vars(item):
+    if not is_ordinary(kind := type(item)) or vars(item):
         return False
     return all(name.startswith("__") for base in kind.__mro__ for name in vars(base))
 
@@ -116,7 +122,7 @@ def reduce_missing(_: object) -> Any:
 
 def homes_of(items: dict[str, object]) -> list[tuple[tuple[str, str], str]]:
     """The names of those of a function's globals that a module has too."""
-    changeable = [name for name, it in items.items() if type(it) in _CONTAINERS or _is_ordinary(type(it))]
+    changeable = [name for name, it in items.items() if type(it).__hash__ is None or is_ordinary(type(it))]
     return [(home, name) for name in changeable if (home := _home_of(items[name]))]
 
 
@@ -135,6 +141,22 @@ def _as_at_first(module: ModuleType, name: str) -> _Outline | None:
     return first[name]
 
 
+def note_imports(names: list[str]) -> None:
+    """A task may change a module's object before any call has named it."""
+    for module in map(sys.modules.get, names):
+        if type(module) is ModuleType and own_code.is_own(space := vars(module).copy()):
+            noted = _imported[module] = {}
+            for name, it in space.items():
+                # Nothing that an object does here may fail the import.
+                with contextlib.suppress(Exception):
+                    if name[:2] != "__" and (type(it) in _CONTAINERS or is_ordinary(type(it))):
+                        noted[name] = _outline(it, _MOST_NOTED)
+
+
+def _starts(module: ModuleType, name: str) -> list[_Outline]:
+    return [it for it in (_imported.get(module, {}).get(name), _first.get(module, {}).get(name)) if it]
+
+
 def sentinel(_: None, home: str, copy: object) -> object:
     """One to which a task has given attributes is an object like any other."""
     module_name, name = home.split(":", 1)
@@ -149,11 +171,13 @@ def note(space: dict[str, Any], home: str, name: str) -> None:
     named.append((space, home, name))
 
 
-def _outline(whole: object) -> _Outline | None:
+def _outline(whole: object, most: int = sys.maxsize) -> _Outline | None:
     """`None` unless it is a tree of plain data and ordinary instances. It takes a level at a time, which is faster."""
     found, level = _Outline([], []), [whole]
     seen: set[int] = set()
     while level:
+        if (most := most - len(level)) < 0:
+            return None
         found.contents.append(kinds := [*map(type, level)])
         below: list[object] = []
         for kind in dict.fromkeys(kinds):
@@ -166,7 +190,7 @@ def _outline(whole: object) -> _Outline | None:
             elif kind in _CONTAINERS or kind is tuple:
                 found.contents.append([*map(len, items)])
                 below += chain(*items, *map(_VALUES, items)) if kind in _DICTS else chain(*items)
-            elif _is_ordinary(kind):
+            elif is_ordinary(kind):
                 below += map(vars, items)
             else:
                 return None
@@ -218,8 +242,12 @@ def _bind(space: dict[str, Any], home: str, name: str, tables: list[Any]) -> boo
     places = _places([space, *tables], {*map(id, copy.parts)})
     if _references_to(copy.parts) != len(places) + len(copy.parts) - 1:
         return False
-    own = (module := _module(module_name)) and _as_at_first(module, own_name)
-    if own and own.contents == copy.contents:
+    if (module := _module(module_name)) is None:
+        return True
+    _as_at_first(module, own_name)
+    # A task that spawns sends the object as it is by then.
+    states = chain(_starts(module, own_name), map(_outline, [getattr(module, own_name, None)]))
+    if own := next((it for it in states if it and it.contents == copy.contents), None):
         owns = dict(zip(map(id, copy.parts), own.parts))
         for holder, key in places:
             holder[key] = owns[id(holder[key])]
@@ -230,3 +258,16 @@ def bind() -> None:
     """Comes once a call is whole, and its unpicklers have gone. A table may be imported too, so tables come last."""
     for space, home, name in [it for it in named if not _bind(*it, [])]:
         _bind(space, home, name, _tables_of(space))
+    for space, home, name in named:
+        module_name, own_name = home.split(":", 1)
+        if (module := sys.modules.get(module_name)) and type(own := vars(module).get(own_name)) is type(
+            space[name]
+        ):
+            earlier = [part for it in _starts(module, own_name) for part in it.parts[:1]]
+            if not any(space[name] is it for it in (own, *earlier)):
+                _unbound.append((f"{module_name}.{own_name}", (space[name], own)))
+
+
+def take_unbound() -> list[tuple[str, tuple[object, object]]]:
+    taken, _unbound[:] = [*_unbound], []
+    return taken

@@ -34,8 +34,10 @@ from . import (
     randomness,
     task,
 )
+from .doubles import Doubles
 from .errors import Error
 from .hashes import settle_hash_of_none
+from .imported import note_imports
 from .loading import Loader, read_row
 from .outputs import Outputs
 
@@ -174,7 +176,7 @@ class _Interpreter:
     def __init__(self, worker: _native.Worker, log: _Log, hatch: socket.socket) -> None:
         self._worker, self._log, self._hatch, self._process = worker, log, hatch, os.getpid()
         self._loader = Loader(worker, hatch)
-        self._surroundings, self._generators = leftovers.Surroundings(), randomness.Residents()
+        self._surroundings, self._generators = leftovers.Surroundings(), randomness.Residents(note_imports)
         self._threads, self._hooks = leftovers.Threads(), exit_hooks.ExitHooks()
         # These take all the descriptors that are open by now for the interpreter's own.
         self._baseline = _native.Baseline(os.environ["TMPDIR"])
@@ -248,6 +250,7 @@ class _Interpreter:
         self._kills_leftovers = call.kills_leftovers
         copies.retire()
         self._threads.forget()
+        self._surroundings.name_attempt(id, attempt)
         own_modules.importer.use(call.modules, self._loader.constant)
         load = self._loader.fetch(id, call, values)
         self._generators.reseed()
@@ -255,6 +258,7 @@ class _Interpreter:
         task.begin((worker, id, attempt, slots, call.reads, sizes, call.resumes))
         self._in_use = function, args, kwargs = load()
         del load
+        doubles = Doubles((function, *args, *kwargs.values()))
         self._hooks.adopt_package_of(function)
         self._threads.watch()
         self._set_clock(runs=True)
@@ -267,6 +271,7 @@ class _Interpreter:
             self._threads.watch()
             leftovers.join()
         self._threads.require_none_died()
+        doubles.require_unchanged()
         task.require_no_forked_use()
         return value
 

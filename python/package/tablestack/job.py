@@ -318,7 +318,14 @@ class Job(Submitter, concurrent.futures.Executor):
         self._native.flush()
 
     def close(self) -> None:
-        """Lets the job end when its tasks have. From now on, only they can add to it."""
+        """Lets the job end when its tasks have. From now on, only they can add to it.
+
+        It returns once all the job's partitions have heard, and so waits for one that is down.
+        """
+        self._close()
+        self._native.await_close()
+
+    def _close(self) -> None:
         self._takes_tasks = False
         if self._native.grows and not self._is_closed:
             self._require_saved()
@@ -400,7 +407,7 @@ class Job(Submitter, concurrent.futures.Executor):
         try:
             spared = self._withdraw_all() if cancel_futures else None
             if spared is None and self._native.may_steer:
-                self.close()
+                self._close()
             if wait:
                 return self._conclude(spared)
         except NotFound:
@@ -507,7 +514,7 @@ class Job(Submitter, concurrent.futures.Executor):
     def _hand_over(self) -> None:
         """Leaves the job to the cluster, with all that this program has added."""
         if self._is_ours:
-            self.close()
+            self._close()
         elif self._takes_tasks and not self._is_closed:
             self._require_saved()
 

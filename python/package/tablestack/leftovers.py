@@ -153,6 +153,12 @@ class Surroundings:
         noted.__module__, noted.__qualname__ = "os", change.__name__
         return noted
 
+    def name_attempt(self, id: str, attempt: int) -> None:
+        """A tool that a function runs finds these as it would in a program's task."""
+        own = {b"TABLESTACK_TASK": id.encode().partition(b"\0")[0], b"TABLESTACK_ATTEMPT": b"%d" % attempt}
+        self._expected |= own
+        os.environb.update(own)
+
     def are_unchanged(self) -> bool:
         """A module may remember that it has set a variable, so that is never undone."""
         if self._handlers and any(signal.getsignal(n) != it for n, it in self._handlers.items()):

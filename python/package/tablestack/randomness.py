@@ -22,10 +22,11 @@ import importlib
 import itertools
 import os
 import random
+import re
 import sys
 import threading
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from types import ModuleType
 from typing import Any, NamedTuple
 
@@ -36,6 +37,8 @@ _SEED_BYTES = 16
 _DEPTH = 6
 # The place of `spawn_key` in the pickled state of a `SeedSequence`.
 _SPAWN_KEY = 4
+# In a made-up id: the executor's token, and what puts the task on a certain partition.
+_TOKEN = re.compile(r"-([\w-]{8})(\.[0-9]+)?(?=//[0-9]+(//|\Z))")
 
 # For each stream, the label with which it came to this process, and the count of the calls that have taken it along.
 _uses: weakref.WeakKeyDictionary[object, tuple[bytes, Iterator[int]]] = weakref.WeakKeyDictionary()
@@ -69,7 +72,8 @@ class Residents:
     have seeded the generator. The main thread's imports draw from the other, which only they have ever touched.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, after_import: Callable[[list[str]], None]) -> None:
+        self._after_import = after_import
         self._found: dict[object, object] = {}
         # The state in which imports have left each of those, and each shared generator.
         self._left: dict[object, Any] = {}
@@ -108,6 +112,7 @@ class Residents:
             _put_back(generator, self._left[key])
         try:
             module = self._load(name, *rest)
+            self._after_import(names)
             new = [it for it in _generators_of(names) if stream_of(it) not in self._left]
             # What an earlier module has, and did not get by its import, was put there by a function.
             given = set(map(stream_of, _generators_of(list(self._imported - {*names})))) if new else set()
@@ -249,14 +254,18 @@ def next_labels(
     return labels
 
 
-def adopt(generators: Sequence[object], taker: tuple[str, int] | None) -> None:
-    """For the generators in a result's code. `taker` is the task that takes it, and its place among that task's values.
+def adopt(generators: Sequence[object], taker: tuple[str, str, int] | None) -> None:
+    """For the generators in a result's code. `taker` is the task that takes it, its maker, and its place among the former's values.
 
     A program's copy may equal a generator that it has, so the calls that take the copy along get other labels.
     """
     for generator in generators:
         if taker:
-            branch(generator, _label(*taker))
+            id, maker, place = taker
+            # An executor's token differs in each run, and only tells its tasks from those of other executors.
+            if (own := _TOKEN.search(id)) and (other := _TOKEN.search(maker)) and own[1] == other[1]:
+                id = _TOKEN.sub("", id, 1)
+            branch(generator, _label(id, place))
         else:
             _uses[stream_of(generator)] = b"returned", itertools.count()
 

@@ -150,7 +150,8 @@ def hold_values(
 ) -> None:
     """`id` is the task's. The caller must `drop_values` once the arguments are loaded."""
     if values:
-        loaded = [load_value(value, spaces, (id, place)) for place, value in enumerate(values)]
+        takers = [(id, maker, place) for place, maker in enumerate(used)]
+        loaded = [load_value(value, spaces, taker) for value, taker in zip(values, takers, strict=True)]
         _values.update(enumerate(loaded))
         # The rows of formats 11 and 12 name them by id.
         _values.update(zip(used, loaded))
@@ -179,19 +180,26 @@ class _SharingUnpickler(copies.Unpickler):
         is_value: bool,
     ) -> None:
         super().__init__(file, arrays, load)
-        self._spaces, self._is_value = spaces, is_value
-        # The first globals of each module in this pickle. Any others were made by `exec`, and only bear its name.
-        self._first: dict[object, Any] = {}
+        self._sharing, self._is_value = _Sharing(spaces, is_value), is_value
 
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)
         if name == _MAKE_FUNCTION:
-            return functools.partial(self._make_function, found)
+            return functools.partial(self._sharing.make_function, found)
         if name == "_function_setstate" and self._is_value:
             return functools.partial(_fill_in_function, found)
         return found
 
-    def _make_function(self, make: Any, code: CodeType, space: dict[str, Any], *rest: Any) -> Any:
+
+class _Sharing:
+    """It is apart from its unpickler, whose memo holds it. A cycle would keep that memo, and with it what `imported` counts."""
+
+    def __init__(self, spaces: dict[object, Any], is_value: bool) -> None:
+        self._spaces, self._is_value = spaces, is_value
+        # The first globals of each module in this pickle. Any others were made by `exec`, and only bear its name.
+        self._first: dict[object, Any] = {}
+
+    def make_function(self, make: Any, code: CodeType, space: dict[str, Any], *rest: Any) -> Any:
         key = name, file = space.get("__name__"), space.get("__file__")
         if (
             name is None
@@ -228,7 +236,7 @@ def _fill_in_function(fill: Any, function: FunctionType, state: Any) -> None:
 def load_value(
     source: buffers.Source | None,
     spaces: dict[object, Any] | None = None,
-    taker: tuple[str, int] | None = None,
+    taker: tuple[str, str, int] | None = None,
 ) -> Any:
     """See `randomness.adopt` for `taker`."""
     if not source:

@@ -43,6 +43,15 @@ impl Jobs<'_> {
         }
     }
 
+    /// Waits until all the job's partitions have heard of an earlier [`close`](Jobs::close), and so refuse clients' tasks.
+    pub async fn await_close(self, job: &Job) -> Result<()> {
+        if !job.grows || !self.0.map().format().has::<13>() {
+            return Ok(());
+        }
+        let arrival = |&to| self.outlasting(job, move || self.await_stream(PartitionId::MAP, to));
+        try_join_all(job.partitions.iter().map(arrival)).await.map(drop)
+    }
+
     async fn await_stream(self, from: PartitionId, to: PartitionId) -> Result<()> {
         let mark = self.0.read(from, MarkSent { to, by: None }).await?;
         let arrival = timeout(self.0.timeout(), self.0.wait_for(to, AwaitMark { from, mark })).await;

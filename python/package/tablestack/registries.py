@@ -1,0 +1,193 @@
+"""Has a module's registry hold a script's class in a task as it does in the program.
+
+A module's hook runs on the copy of a class without its keywords and methods, and `__set_name__` and an enum's constructor do
+not run at all. So the copy brings a digest of each table that those name, and its own entries there. If the hook files the
+copy as the program's table does not, that is undone, and the entries take its place. If they cannot, the load fails.
+"""
+
+from __future__ import annotations
+
+import enum
+import sys
+import weakref
+import zlib
+from collections.abc import Iterator
+from types import FunctionType, MethodType
+from typing import Any, NamedTuple
+
+from .errors import Error
+from .uses import Way, is_own_class, used_by
+
+_TABLES = dict, list, set
+# In place of a key, for an item of a list and of a set.
+_LISTED, _MEMBER = Ellipsis, NotImplemented
+_DEPTH = 3
+# A larger table holds data.
+_MOST_ENTRIES = 4096
+
+# The keys that lead to a value in a table, and the value.
+Entry = tuple[tuple[Any, ...], Any]
+
+
+class Filing(NamedTuple):
+    # For each table: its way, the digests of its entries in order, and whether all the class's entries travel, if it has any.
+    digests: list[tuple[Way, tuple[int, ...], bool | None]]
+    entries: list[tuple[Way, tuple[int, ...], list[Entry]]]
+
+
+# For each class, its tables. With them go its filing, and their sizes at the time.
+_tables: weakref.WeakKeyDictionary[type, list[Way]] = weakref.WeakKeyDictionary()
+_filings: weakref.WeakKeyDictionary[type, tuple[list[int], Filing]] = weakref.WeakKeyDictionary()
+
+
+def _table_at(way: Way) -> Any:
+    found: Any = sys.modules.get(way[0])
+    for name in way[1:]:
+        found = getattr(found, "__dict__", {}).get(name)
+    return found if isinstance(found, _TABLES) else []
+
+
+def _find_tables(kind: type) -> list[Way]:
+    methods = "__init_subclass__", *(("__new_member__", "__init__") if issubclass(kind, enum.Enum) else ())
+    owners = [(kind, methods), (type(kind), ("__new__", "__init__"))]
+    owners += [(it, ("__set_name__",)) for it in dict.fromkeys(map(type, vars(kind).values()))]
+    roots: list[object] = []
+    for owner, names in owners:
+        of_modules = [it for it in owner.__mro__ if it.__module__ != "__main__" and is_own_class(it)]
+        if hooks := [
+            vars(it)[name] for it in of_modules if it is not kind for name in names if name in vars(it)
+        ]:
+            roots += *hooks, owner, *kind.__bases__
+    found = [(it, way) for it, way in used_by(roots).values() if way and way[0] != "__main__"]
+    return sorted(way for it, way in found if _table_at(way) is it)
+
+
+def _entries(table: Any, depth: int = _DEPTH) -> Iterator[Entry]:
+    if len(table) > _MOST_ENTRIES:
+        return
+    if not isinstance(table, dict):
+        yield from (((_LISTED if isinstance(table, list) else _MEMBER,), it) for it in [*table])
+        return
+    for key, value in [*table.items()]:
+        yield (key,), value
+        if depth and isinstance(value, _TABLES):
+            yield from (((key, *keys), it) for keys, it in _entries(value, depth - 1))
+
+
+def _describe(item: Any, is_key: bool = False) -> str:
+    """Numbers and instances are left out, since the program may have changed them since the class was filed."""
+    if isinstance(item, (type, FunctionType, MethodType)):
+        return f"<{getattr(item, '__qualname__', '')}>"
+    if isinstance(item, enum.Enum):
+        return f"{_describe(type(item))}.{item._name_}"
+    if isinstance(item, tuple):
+        return ",".join(_describe(it, is_key) for it in item)
+    return ascii(item) if type(item) is str or is_key and type(item) in (int, bytes) else ""
+
+
+def _digest(entry: Entry) -> int:
+    return zlib.crc32(f"{_describe(entry[0], True)}={_describe(entry[1])}".encode())
+
+
+def _is_own_attribute(item: object) -> bool:
+    """Whether a class that has it shares it with nothing else, as it might a number."""
+    return type(item) is FunctionType or hasattr(type(item), "__set_name__")
+
+
+def _is_part(item: Any, kind: type) -> bool:
+    """Whether it is the class, a member, or an attribute that is no mere value."""
+    item = item.__func__ if type(item) is MethodType and item.__self__ is not kind else item
+    if item is kind or type(item) is MethodType or type(item) is kind and isinstance(item, enum.Enum):
+        return True
+    return _is_own_attribute(item) and any(
+        it is item or type(it) is staticmethod and it.__func__ is item for it in vars(kind).values()
+    )
+
+
+def _mentions(item: Any, kind: type) -> bool:
+    if isinstance(item, tuple):
+        return any(_mentions(it, kind) for it in item)
+    return _is_part(item, kind) or type(item) is kind or type(item) is str and item == kind.__name__
+
+
+def _can_travel(item: Any, kind: type) -> bool:
+    if isinstance(item, tuple):
+        return all(_can_travel(it, kind) for it in item)
+    is_plain = type(item) in (int, float, str, bytes, bool) or any(
+        item is it for it in (None, _LISTED, _MEMBER)
+    )
+    is_known = isinstance(item, (type, enum.Enum)) and getattr(item, "__module__", "") != "__main__"
+    return is_plain or is_known or _is_part(item, kind)
+
+
+def filing_of(kind: type) -> Filing | None:
+    if (ways := _tables.get(kind)) is None:
+        ways = _tables[kind] = _find_tables(kind)
+    if not ways:
+        return None
+    sizes = [len(_table_at(way)) for way in ways]
+    if (known := _filings.get(kind)) and known[0] == sizes:
+        return known[1]
+    filing = Filing([], [])
+    for way in ways:
+        if len(table := _table_at(way)) < _MOST_ENTRIES // 2:
+            digests = (*map(_digest, entries := [*_entries(table)]),)
+            own = [it for it in entries if _mentions(it, kind) and not isinstance(it[1], _TABLES)]
+            sent = [it for it in own if _can_travel(it, kind)]
+            filing.digests.append((way, digests, len(sent) == len(own) if own else None))
+            filing.entries.append((way, digests, sent))
+    _filings[kind] = sizes, filing
+    return filing
+
+
+def _refill(table: Any, items: Any) -> None:
+    table.clear()
+    (table.extend if isinstance(table, list) else table.update)(items)
+
+
+class Tables:
+    """A module's tables, as they were before a class was made."""
+
+    def __init__(self, digests: list[tuple[Way, tuple[int, ...], bool | None]]) -> None:
+        self._tables = []
+        for way, wanted, has_entries in digests:
+            entries = [*_entries(table := _table_at(way))]
+            copies = [
+                (it, it.copy()) for it in (table, *(it for _, it in entries)) if isinstance(it, _TABLES)
+            ]
+            self._tables.append((way, {*wanted, *map(_digest, entries)}, has_entries, copies))
+
+    def undo_misfiling(self, kind: type) -> None:
+        for way, right, has_entries, copies in self._tables:
+            if not (wrong := [it for it in _entries(_table_at(way)) if _digest(it) not in right]):
+                continue
+            for table, before in copies:
+                _refill(table, before)
+            if has_entries is False or has_entries is None and not any(_mentions(it, kind) for it in wrong):
+                raise Error(
+                    f"{'.'.join(way)} would get other entries for the class {kind.__qualname__} here than where that was "
+                    "defined, since its module's hook lacks the class's keywords and methods; define the class in a module"
+                )
+
+
+def file(way: Way, digests: tuple[int, ...], entries: list[Entry]) -> None:
+    """Adds those that the table lacks. Classes are loaded in any order, so it also restores that of their definitions."""
+    present = {*map(_digest, _entries(table := _table_at(way)))}
+    for keys, value in entries:
+        # Each task brings the class's attributes anew.
+        is_renewed = keys[-1] not in (_LISTED, _MEMBER) and _is_own_attribute(value)
+        if _digest((keys, value)) in present and not is_renewed:
+            continue
+        holder = table
+        for key, next in zip(keys, keys[1:]):
+            holder = holder.setdefault(key, [] if next is _LISTED else set() if next is _MEMBER else {})
+        if isinstance(holder, dict):
+            holder[keys[-1]] = value
+        else:
+            (holder.append if isinstance(holder, list) else holder.add)(value)
+    places = {digest: place for place, digest in enumerate(digests)}
+    top = [] if isinstance(table, set) else [*_entries(table, 0)]
+    order = [places.get(_digest(it), -1) for it in top]
+    if entries and -1 not in order and len({*order}) == len(order) and order != sorted(order):
+        top = [top[it] for it in sorted(range(len(top)), key=order.__getitem__)]
+        _refill(table, [it for _, it in top] if isinstance(table, list) else {key: it for (key,), it in top})
