@@ -31,9 +31,33 @@ So the copy is still sent.
 
 These stay two objects:
 
-- one that the program has changed, or that an earlier task changed before any call named it;
+- one that the program has changed, or a large one that an earlier task changed before any call named it;
 - one that the call also holds as an argument or a default, or deeper than in a list or dict among the script's globals;
 - one that is no tree of plain data and ordinary instances, and one of an installed package.
+
+### When they stay two
+
+| option | verdict |
+| --- | --- |
+| Write the program's changes into the module's object | Tasks that do not name it would see them or not, by their interpreter. To undo them afterwards would also undo what the module has loaded meanwhile |
+| Refuse each call that has such a pair | `CONFIG.cutoff = 7` beside any use of the module is plain use, and the manual says what it gives |
+| Fail a task that changes either | A scratch table that only one side uses would fail too |
+| **Fail it if the two then differ, and its code can reach the module's** | Chosen, in `doubles.py`. It changes no result. Generators, private and cached attributes, and the insides of libraries' objects other than arrays and data frames do not count, since mere use changes them |
+
+The reach goes by the names in the code, so `getattr` with a computed name escapes it, and so does a change that the task takes back before it ends. A task fails though the other side never ran, if it might have.
+
+## Registries
+
+| option | verdict |
+| --- | --- |
+| Record keywords by replacing `builtins.__build_class__` | Exact for keywords, but it touches every class of every program, and does nothing for methods |
+| Run the hook on the whole class | It would change the class's lists a second time, and wrap its methods twice |
+| Refuse a hook that takes keywords, or a class that is filed differently | A class that a task uses without its registry works today |
+| Send whole registries | They hold the module's own objects, and classes that cannot be pickled |
+| **Send the class's own entries, and a digest of the others** | Chosen, in `registries.py`. The hook still runs. Only what it files differently is replaced, and what cannot be is an error |
+
+It finds the dicts, lists and sets that the hooks of the user's own modules name, up to 2,047 entries. It misses an installed package's registry, and one in a closure. Numbers and instances among the values are not compared.
+A class that the call does not refer to does not travel, so it is in no registry of the task. The classes of `ctypes` and SQLAlchemy fail to load, with an error.
 
 ## Cost
 

@@ -27,6 +27,7 @@ A lead could also be closed because it lies outside [what the promises assume](.
 | lead | what might have happened | how it ended |
 | --- | --- | --- |
 | `reuse-shows-a-function-old-outputs` | A function sees a dropped task's output | [An error](remnants.md) |
+| `touched-output-is-merged` | `touch` makes a dropped task's output a user's file, which is then merged | It does: the job that failed on the remnant was done after a `touch` of just that file. The manual calls that an edit, and a pattern in `make` takes the file too. A `touch` of the whole folder failed the job, since no task replaces a user's file |
 | `root-as-input-is-not-serial` | A listing of `/` is not checked in the commit | An error if the task changes files. Otherwise the task is serial at its listing |
 | `plain-job-misses-a-second-replacement` | A job reads a later job's file after two replacements | Fixed, for programs' replacements |
 | `named-job-repeats-old-success` | A done job's name exits with 0 after an input has changed | Fixed for declared inputs. An undeclared one goes unnoticed as in `make`: `chains::an_undeclared_input_goes_unnoticed_as_it_does_in_make` |
@@ -51,6 +52,9 @@ A lead could also be closed because it lies outside [what the promises assume](.
 
 | lead | what might have happened | how it ended |
 | --- | --- | --- |
+| `killed-command-takes-effect-later` | The call of a killed command takes effect after later work | It does: over a link of 800 bit/s, a killed `fs put` replaced a later one's file in 2 of 4 tries. The call was on the wire, where no store can learn that its sender has died. It had got no answer, so the history is still linearizable, and [its deadline](calls-have-deadlines.md) bounds it. The guarantees now say so of every call, and not only of sends |
+| `refused-redirect-leaves-an-empty-file` | `>` empties a file on a mount, and the save is then refused | Tried beyond a team's `--bytes`. The shell's `printf` exited with 0 and the file was empty, but `close` had failed, the script's next change got `EIO`, and the bytes lay in `--scratch`. So nothing had been confirmed. A full local disk empties the file too, and NFS also reports at `close` |
+| `get-skips-an-edited-object` | `fs get` to a bucket skips an object that was edited to the same size, with its metadata kept | It does, and so did `s5cmd sync` beside it on MinIO. An ETag cannot be known before the upload that would have to record it, so only reading the object back could tell. The manual now says what is compared |
 | `async-append-is-torn-by-emptying` | `: > log` tears a slow `write` | [Fixed](mount-truncations-and-appends.md) |
 | `mount-old-version-after-writers-exit` | Another machine opens the old version after the writer has exited in an outage | Nothing had been confirmed: `close` had failed, or nobody had waited for it |
 | `listing-is-no-snapshot` | A listing misses a file that is renamed meanwhile | A local disk does the same: `a_listing_during_renames_has_the_names_that_stay_as_on_a_local_disk` |

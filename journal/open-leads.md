@@ -10,21 +10,13 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | --- | --- |
 | `far-clock-overlaps-tasks` | If a worker's time is over 10 s ahead of the cluster's, [its tasks' times are estimated](bugs/wrong-clock-mistimes-tasks.md#waiting-in-place-of-guessing), and may overlap. The work does not. |
 | `unguarded-scratch-loses-writes` | Under `--run-as`, `--trust-programs` or Landlock, [a write that the scratch disk loses](lost-scratch-writes.md) is noticed only in the cache and as a hole in an output. A function's own files are never checked. From reading. |
-| `killed-command-takes-effect-later` | The call of a command that is killed can take effect [until its timeout](calls-have-deadlines.md), and so after later work. |
-| `wrong-clock-adds-a-line` | With a wrong clock, a killed writer's appends on a mount can land in another's output, unless its lease has run out. [A rule without clocks](mount-reads-leases.md) lost other lines, and was undone. |
-| `refused-redirect-leaves-an-empty-file` | On a mount, `>` empties the file at once. If the save is refused after the shell's last write, only `close` fails. |
 | `reinstalled-store-serves-alone` | A grown cluster's first store that is bootstrapped again on a wiped machine [serves an empty cluster](bugs/reinstalled-first-store-begins-an-empty-cluster.md) until another store reaches it. |
-| `late-export-without-tickets` | Removing `/.outside` removes the tickets that keep a late export off a later job's object. |
-| `link-lets-an-earlier-export-win` | Through a link between shared folders, an earlier job [can still replace a later one's file](bugs/linked-url-lets-an-earlier-job-win.md) between that export's rename and its commit, or after a mere reuse. |
-| `touched-output-is-merged` | Under `--reuse`, `touch` makes a dropped task's output a user's file, which is then merged. |
-| `cache-misses-maps-on-tmpfs` | A worker's cache can give a shared file's old bytes after writes through a map on tmpfs, or if a file server's clock is behind. |
-| `get-skips-an-edited-object` | `fs get` to a bucket skips an object that was edited to the same size with its metadata kept. |
+| `reader-between-a-linked-rename-and-its-commit` | A job's reader can get a later job's bytes in the moment between [that job's export through a link](bugs/link-gives-a-reader-a-later-jobs-bytes.md) and its commit. From reading. |
+| `slow-file-server-clock-hides-a-change` | If a file server's clock is behind, a worker may cache a file without waiting 20 ms, and miss a second change within one tick of that clock. From reading. |
 | `two-stores-pass-for-two-hosts` | Two stores on one machine, under different names, count as two hosts for a partition's replicas. From reading. |
 | `no-journal-loses-a-changing-file` | On ext4 without a journal, a power cut [between a hole and its sync](bugs/unsynced-punch-loses-live-files.md), or within a write, can destroy a file's older bytes. All copies are freed at about the same time. From reading. |
-| `registries-miss-a-scripts-classes` | A module's registry that is fed by `__set_name__`, an enum's base, YAML's tags or a hook without `super` can miss or misnumber a script's classes in a task. Seen beside a process pool. Several other kinds of class fail to load, such as those of `ctypes` and SQLAlchemy. |
 | `recovery-renames-read-directories` | An unsafe recovery moved 4 of 12 directories to `/lost+found-*`, though tasks had only read them. Seen twice. |
 | `lost-blocks-show-late` | For about 8 s after a wiped store returns, `blocks.lost` calls its lost volumes sound. |
-| `future-closure-draws-anew` | A result that is a closure over a seeded generator gets its stream from its taker's id, which is random unless chosen. From reading. |
 
 ## Somebody may get in
 

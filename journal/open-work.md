@@ -41,7 +41,7 @@ Of the collapses, wide senders and the shuffled job are only narrowed, the fix f
 
 | name | state |
 | --- | --- |
-| `deletion-hides-a-replacement` | Three designs failed on paper. No code was tried: [its file](bugs/open/deletion-hides-a-replacement.md) |
+| `deletion-hides-a-replacement` | Three designs failed on paper. No code was tried: [its file](bugs/deletion-hides-a-replacement.md) |
 | `second-admins-restore-undoes-a-revocation` | New. No code was tried: [its file](bugs/open/second-admins-restore-undoes-a-revocation.md) |
 | `imported-object-may-be-two`, `modules-hook-lacks-keywords` | What is left of [the fixes](copying-classes.md) of how Python's objects travel |
 | `task-from-before-any-directory-stays-open` | What is left of the teams' realms: [its file](bugs/open/task-from-before-any-directory-stays-open.md) |

@@ -10,4 +10,4 @@
 
 **Test.** The cases `imported_object_as_an_argument` and `imported_object_without_attributes` of `python/tests/test_scripts.py`.
 
-**Cost.** A dict that is also an argument or a default is [two objects](open/imported-object-may-be-two.md) again, as in `e2210dd9`.
+**Cost.** A dict that is also an argument or a default is [two objects](imported-object-may-be-two.md) again, as in `e2210dd9`.

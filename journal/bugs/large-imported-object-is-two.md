@@ -6,7 +6,7 @@
 
 **Cause.** The copy took the place of the module's object, which it could not do if anything else referred to that.
 
-**Fix.** [The rule](../copying-classes.md#objects-of-the-users-modules) is now that a script's name is bound to the module's own object, which is never replaced. [Some cases are left](open/imported-object-may-be-two.md).
+**Fix.** [The rule](../copying-classes.md#objects-of-the-users-modules) is now that a script's name is bound to the module's own object, which is never replaced. [Some cases were left](imported-object-may-be-two.md).
 
 **Test.** The case `imported_objects_of_any_size_and_shape` of `python/tests/test_scripts.py`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only strings and numbers were in the class when the hook ran.
 
-**Fix.** The class is made with copies of all its plain data. [Keywords and methods are still missing](open/modules-hook-lacks-keywords.md).
+**Fix.** The class is made with copies of all its plain data. [Keywords and methods were still missing](modules-hook-lacks-keywords.md).
 
 **Test.** The case `hook_of_a_module_that_reads_data` of `python/tests/test_scripts.py`.
 

@@ -10,4 +10,4 @@
 
 **Likely cause.** A task's id is its line's number, and reuse compares ids.
 
-**Not fixed.** No fix was tried.
+**Not fixed.** No code was tried. To count items and not lines would change the ids that the manual promises, so a command that finds its line by `TABLESTACK_TASK` would silently get another. To leave the id out of the seal would reuse that command's output for the wrong line.
