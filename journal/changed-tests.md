@@ -157,6 +157,12 @@ But `ended_at` of a `sim` task now comes before it derives, hashes and saves its
 
 The slow holder's two changes and the blind worker's one were made to a fault test after it had failed, which the rules forbid unless the test was wrong. That was not shown.
 
+A model that had not written them has since run both:
+
+- **The blind worker's story was right.** [The cause](bugs/blind-workers-trials-hold-up-a-job.md) is fixed, and the story bounds the whole job again.
+- **The slow holder's reads** have their limit of 8 s again, and take 2 s. What had mended them meanwhile was not traced.
+- **Its naming within one job was wrong.** The job fills about one volume for each writer, so each meets the holder once, and leaves it within about a second. A holder that stalls for a second looks the same, and must not be named. The story now allows two jobs, not three, and demands that very name.
+
 ### As strict
 
 - `node settle` in `whole_backups.rs`. The old test was wrong: the manual already said that this command waits for the raised numbers. Every assertion stays.
@@ -168,7 +174,7 @@ The slow holder's two changes and the blind worker's one were made to a fault te
 
 Each of the 17, and the narrowed `large-imported-object-is-two`, has a test that its journal entry names, and all those tests exist. These parts have none:
 
-- **The real examination of a machine** (`sandbox/src/examination.rs`). The tests for a hung disk, a failing disk, a cancellation and a lack of process ids replace it with a mock, or match a phrase. All would pass if it always answered `Ok`. Bring back those four scripts as checks that must pass.
+- **The real examination of a machine** (`sandbox/src/examination.rs`). The tests for a hung disk, a failing disk, a cancellation and a lack of process ids replace it with a mock, or match a phrase. All would pass if it always answered `Ok`. Bring back those four scripts as checks that must pass. `programs/sick_machines.rs` now has them, and so the next two too.
 - `hung-scratch-keeps-its-tasks-for-ever`: the story has no sound worker, so it never shows that the job ends.
 - `cancel-hangs-beside-a-hung-disk`: the script wanted `job cancel --timeout 5` to return or give up. The story allows the library 20 s.
 - `sound-readers-wait-for-a-slow-holder` with `CROWD=1`: a sharer is tested when cut off, but not when slow.

@@ -20,7 +20,6 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `cache-misses-maps-on-tmpfs` | A worker's cache can give a shared file's old bytes after writes through a map on tmpfs, or if a file server's clock is behind. |
 | `get-skips-an-edited-object` | `fs get` to a bucket skips an object that was edited to the same size with its metadata kept. |
 | `two-stores-pass-for-two-hosts` | Two stores on one machine, under different names, count as two hosts for a partition's replicas. From reading. |
-| `no-journal-loses-a-changing-file` | On ext4 without a journal, a power cut [between a hole and its sync](bugs/unsynced-punch-loses-live-files.md), or within a write, can destroy a file's older bytes. All copies are freed at about the same time. From reading. |
 | `registries-miss-a-scripts-classes` | A module's registry that is fed by `__set_name__`, an enum's base, YAML's tags or a hook without `super` can miss or misnumber a script's classes in a task. Seen beside a process pool. Several other kinds of class fail to load, such as those of `ctypes` and SQLAlchemy. |
 | `recovery-renames-read-directories` | An unsafe recovery moved 4 of 12 directories to `/lost+found-*`, though tasks had only read them. Seen twice. |
 | `lost-blocks-show-late` | For about 8 s after a wiped store returns, `blocks.lost` calls its lost volumes sound. |
@@ -48,10 +47,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 
 | lead | what may happen |
 | --- | --- |
-| `unequal-machines-are-called-slow` | On [240 virtual machines](runs/true-bytes-on-machines.md#240-machines) with no fault, `status` named over 30 holders as slow, some workers gave tasks back, and leaderships moved. Those machines do differ. |
 | `slow-store-link-costs-five-seconds` | One store's link at 20 Mbit/s took a bytes run from 5.5 s to 10.9, and one link that loses 5% of its packets to 7.7. Single runs, on eight machines in namespaces. |
-| `resting-worker-holds-up-a-drain` | A [slow worker](slow-machines.md) is at no partition for up to 120 s, so `workers` may lack it, and a drain may wait. From reading. |
-| `stopped-local-reader-keeps-its-budget` | A reader that is stopped on its holder's own machine is never cut off. With 30 of them the holder closed 51 other connections of that credential, though a new read took only 0.4 s. |
 | `unwritten-room-stays` | Room that a holder has allocated, and that a crash left unwritten, is freed only with its volume. From reading. |
 | `repair-does-not-yield` | Twelve copies at once slowed their receivers' syncs to 60 to 250 ms, and [those gave their leaderships to one store](bad-night-on-machines.md#not-done). That file has four more leads. |
 | `silent-full-store-stops-submissions` | A slowed store that was nearly out of disk stopped answering, and [all submissions went on waiting for it](runs/release-0.3-on-machines.md#the-bad-night). Seen once. |

@@ -1,5 +1,7 @@
 # A slow machine gives up its work
 
+[The section on false verdicts](#false-verdicts) has since changed who is slow, and where a worker rests.
+
 **Problem.** On 24 machines, one link at 100 Mbit/s of 3,500 made a night take 79 s in place of 29, with 90% done at 28. Such a machine harms in three ways.
 Its worker takes a full load, and one output of 300 MB then takes it 30 s. Its holder has a piece of five other machines' stripes, and each of their blocks waits for it. And it has the only whole copies of its own files.
 
@@ -51,6 +53,26 @@ In the last run one writer still waited for 4.3 s. Its backlog had made all its 
 With all links at 400 Mbit/s that build ran no task twice, and sent 1.85 bytes for each against 1.76, in 15.4 s against 16.5. The condition on the length of the holder's queue is meant to win those bytes back. Neither of these two changes was measured by itself.
 With both, and with blocks sent in batches, a debug build took 8.8 s against a calm 4.8, and its verdict came after 3.5 s. One writer still stood for 4 s, and the cause was not found. With all links at 400 Mbit/s it ran no task twice, and sent 1.55 bytes for each, against 1.59 without a limit.
 Twelve machines that read one file at once were as quick as before.
+
+## False verdicts
+
+The rules above [called sound machines slow](bugs/unequal-machines-are-called-slow.md). They compared a machine's worst moment with the others' old peaks. Now it is the other way round: **its best is compared with what the others do at the same time.**
+
+- **Its best.** Each 1.2 s of strain is a *trial*, and the machine's highest rate is forgotten only after four of them. So a stall of up to 6 s is outweighed by the quick time before it, however long ago that was.
+  A machine that has never been quick is judged at its first trial, but only if it moves bytes steadily, as a slow link does and a stall does not.
+- **At the same time.** The median is of the rates that were told in the last 0.9 s. So busy machines tell their rates all the time, about 100 a second in all. A suspect remembers the medians of its own strain, since the others may run out of work before its trials are over.
+- **Stolen cores.** A span in which the hypervisor withheld a third of the cores is no trial. Some of the twelve machines were starved for over a minute.
+- **Holders.** A writer goes by a holder's quickest request, which has met no queue. A lag counts only if that was under a tenth of most others' since the last lag. It takes two lags while the line moves, or four while it stands still.
+  That still named the simulator's starved machine, whose five writers share what it can take. So if the holder's machine has a busy worker, that must be one of the two that complain.
+- **Rest.** A worker rests [in a session](bugs/resting-worker-holds-up-a-drain.md), and [not again if its tasks came back](bugs/only-suitable-machine-rests-for-ever.md). While it is a suspect, one late holder is a strain. Otherwise a worker with a few small tasks was never judged again, and kept them for 84 s.
+
+| option | |
+| --- | --- |
+| A wider ratio than 4 | In the 20 s around their verdicts the twelve machines moved a half to a tenth of the median, and a link of 100 Mbit/s moves a fifteenth. Nothing lies safely between |
+| Only the stolen time | It explains all twelve, but neither of the testers' finds |
+| Six seconds of strain for all | A link that is slow from the start would hold up its first tasks and its neighbours for 4 s more |
+| The pace alone for holders | Tried with a quarter and with a tenth. The simulator's machine with a sixth of the speed was named with both |
+| Peaks, and only the best | Built first. The testers' finds then showed that old peaks are no witnesses |
 
 ## What is left
 

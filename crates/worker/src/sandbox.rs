@@ -205,6 +205,8 @@ pub enum SandboxError {
     Failed(String),
     /// Like `Failed`, but the [`Blame`] says whether this machine may be at fault.
     Blamed(Blame, String),
+    /// A program could not be started here, and might be on another machine.
+    Unstarted(String),
     /// The lease may have ended, or the worker is being stopped, which is no fault of the task's.
     Interrupted,
 }

@@ -25,6 +25,8 @@ use tokio::time::{Instant, sleep};
 const LOCATE_BLOCKS: u32 = 1024;
 /// Even a [hasty](Driver::hasty) reader gives holders that have ended this much longer to come back.
 const RESTART: Duration = Duration::from_secs(2);
+/// For this long after a read was given up, hasty readers do not wait out their timeouts to find the same.
+const BLINDNESS: Duration = Duration::from_secs(30);
 /// A reader has asked for about so many more blocks by the time that it hears of a [crowd](crate::sharers).
 const FEWEST_SHARED_BLOCKS: u64 = 16;
 
@@ -122,8 +124,13 @@ impl Blocks {
                 continue;
             }
             ensure(!sources.are_denied(&misses) && !sources.is_lost, Refusal::NoBytes)?;
-            let is_hopeless = self.driver.is_impatient(timed_from + RESTART) && sources.have_ended(&misses);
+            let have_ended = sources.have_ended(&misses);
+            let is_hopeless =
+                self.driver.is_impatient(timed_from + RESTART) && (have_ended || self.seems_blind());
             if is_hopeless || timed_from.elapsed() >= self.driver.timeout() {
+                if !have_ended {
+                    self.driver.directory().sites.missed_at = Some(Instant::now());
+                }
                 return Err(Error::OutOfReach {
                     partition: self.striped.stripes[stripe],
                     cause: cause_of(misses),
@@ -135,6 +142,14 @@ impl Blocks {
             }
             sleep(backoff.next(self.driver.random())).await;
         }
+    }
+
+    /// Whether this process has lately given a read up, and has had no block from another machine since.
+    fn seems_blind(&self) -> bool {
+        let missed_at = self.driver.directory().sites.missed_at.filter(|at| at.elapsed() < BLINDNESS);
+        missed_at.is_some_and(|at| {
+            !self.driver.with_traffic(|traffic, is_remote| traffic.has_received(at, is_remote))
+        })
     }
 
     fn due_len(&self, number: u64) -> u64 {

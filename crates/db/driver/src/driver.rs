@@ -9,7 +9,7 @@ use crate::error::{Error, Result};
 use crate::line::Line;
 use crate::link::{Broken, Link};
 use crate::lock::lock;
-use crate::network::Network;
+use crate::network::{Counters, Network};
 use crate::shelf::Shelves;
 use crate::sightings::STALE;
 use crate::task::Owned;
@@ -186,8 +186,8 @@ impl Driver {
         self.shared.network.machine()
     }
 
-    pub(crate) fn carried_bytes(&self) -> Vec<u64> {
-        self.shared.network.carried_bytes()
+    pub(crate) fn counters(&self) -> Counters {
+        self.shared.network.counters()
     }
 
     pub(crate) fn is_local(&self, site: &Site) -> bool {

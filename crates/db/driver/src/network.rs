@@ -35,9 +35,8 @@ pub trait Network: Send + Sync + 'static {
         Name::default()
     }
 
-    /// Counters of the bytes that have left and reached the client's machine, for each of its links to others.
-    fn carried_bytes(&self) -> Vec<u64> {
-        Vec::new()
+    fn counters(&self) -> Counters {
+        Counters::default()
     }
 
     /// The epoch that a new client shares with the others of its process and its cluster.
@@ -64,6 +63,16 @@ pub trait Network: Send + Sync + 'static {
     fn secret(&self) -> u128 {
         OsRng.unwrap_err().random()
     }
+}
+
+/// What the client's whole machine has done so far.
+#[derive(Default)]
+pub struct Counters {
+    /// The bytes that have left and reached it, for each of its links to others.
+    pub carried_bytes: Vec<u64>,
+    /// The time of all its cores, in any unit, and how much of that a hypervisor has withheld.
+    pub core_time: u64,
+    pub stolen_time: u64,
 }
 
 pub trait Tunnels: Sync {

@@ -134,9 +134,13 @@ impl Driver {
                 return Ok(Batch { volume: volume.clone(), spans });
             };
             shelf.retire(volume.id);
-            for &holder in &culprits {
-                let sites = &mut self.directory().sites;
-                sites.shun(holder, !have_lagged || volume.needed.contains(&holder) || sites.was_down(holder));
+            for site in volume.holders.iter().filter(|site| culprits.contains(&site.holder)) {
+                let was_down = self.directory().sites.was_down(site.holder);
+                if !have_lagged || volume.needed.contains(&site.holder) || was_down {
+                    self.directory().sites.shun(site.holder, true);
+                } else {
+                    self.shun_as_slow(site);
+                }
             }
             let has_no_choice = culprits.iter().any(|holder| volume.last_resorts.contains(holder));
             drop(allotment);
@@ -257,8 +261,14 @@ impl Driver {
         if is_needed || !answered.iter().any(is_measure) || since.elapsed() < lag + took * (SLOWER - 1) {
             return false;
         }
-        self.directory().sites.shun(site.holder, false);
+        self.shun_as_slow(site);
         line(site).is_none_or(|line| line.is_slow() || !line.is_crowded())
+    }
+
+    fn shun_as_slow(&self, site: &Site) {
+        let still_moves = self.moved_at(&Route::to_holder(site)).is_some_and(|at| at.elapsed() < LAG);
+        let machine = self.machine();
+        self.directory().sites.note_lag(&machine, site, still_moves);
     }
 
     async fn put_share(&self, volume: &Volume, share: &Share<'_>) -> Result<(), Failure> {

@@ -17,6 +17,8 @@ use tokio::time::Instant;
 /// A holder that fails a writer is shunned for this long. The time doubles if the holder soon fails again.
 const FIRST_SHUN: Duration = Duration::from_secs(5);
 const LONGEST_SHUN: Duration = Duration::from_secs(40);
+/// A writer complains of a holder that has so many strikes.
+const STRIKES: u32 = 4;
 /// Readers ask a holder last for this long after it has been slow, or has been called silent.
 const DOUBT: Duration = Duration::from_secs(10);
 /// Readers go through a store for this long before they try the direct way again.
@@ -34,6 +36,8 @@ pub(crate) struct Sites {
     usual: Option<(Duration, Instant)>,
     /// When a writer last found a link to a holder full.
     links_full_at: Option<Instant>,
+    /// When a reader last gave up on holders that were not known to have ended.
+    pub missed_at: Option<Instant>,
     pub traffic: Traffic,
     pub stash: Option<Arc<dyn Stash>>,
     /// The latest blocks of which a holder has said that many read them, each by its volume's owner and serial, and its offset.
@@ -52,8 +56,8 @@ struct Shun {
     length: Duration,
     /// Since when the holder is taken for down, and not only for slow.
     down_since: Option<Instant>,
-    /// Whether an earlier shun had ended not long before.
-    is_relapse: bool,
+    /// What speaks against it since it was last quick. See [`Sites::note_lag`].
+    strikes: u32,
 }
 
 impl Sites {
@@ -140,14 +144,28 @@ impl Sites {
         self.shunned.retain(|_, shun| shun.since.elapsed() < 2 * LONGEST_SHUN);
         // A writer may not get the holder again until its present volumes are full, so a relapse can come late.
         let last = self.shunned.get(&holder);
-        let is_relapse = last.is_some_and(|shun| shun.is_relapse || shun.since.elapsed() >= shun.length);
+        let strikes = last.map_or(0, |shun| shun.strikes);
         let length = match last.filter(|shun| shun.since.elapsed() < 2 * shun.length) {
             None => FIRST_SHUN,
             // Many blocks notice one failure.
             Some(shun) if shun.since.elapsed() < shun.length => shun.length,
             Some(shun) => LONGEST_SHUN.min(2 * shun.length),
         };
-        self.shunned.insert(holder, Shun { since: Instant::now(), length, down_since, is_relapse });
+        self.shunned.insert(holder, Shun { since: Instant::now(), length, down_since, strikes });
+    }
+
+    /// Shuns a holder that lags, and counts that against it unless it has been quick since the last time. One whose line
+    /// still moves gets two strikes, and one that may only have stalled gets one.
+    pub fn note_lag(&mut self, machine: &str, site: &Site, still_moves: bool) {
+        let is_news = !self.is_shunned(site.holder);
+        self.shun(site.holder, false);
+        if is_news {
+            let was_quick = self
+                .with_traffic(machine, |traffic, is_remote| traffic.take_quickness(&site.address, is_remote));
+            if let Some(Shun { strikes, .. }) = self.shunned.get_mut(&site.holder) {
+                *strikes = if was_quick { 0 } else { *strikes } + 1 + u32::from(still_moves);
+            }
+        }
     }
 
     /// Since when a holder that is shunned is taken for down.
@@ -155,10 +173,10 @@ impl Sites {
         self.shunned.get(&holder).filter(|_| self.is_shunned(holder))?.down_since
     }
 
-    /// The holders that have been shunned as slow `since`, and not for the first time.
-    pub fn relapsed(&self, since: Instant) -> Vec<HolderId> {
-        let has_relapsed = |it: &Shun| it.since > since && it.is_relapse && it.down_since.is_none();
-        self.shunned.iter().filter(|(_, shun)| has_relapsed(shun)).map(|(&holder, _)| holder).collect()
+    /// The holders that have been shunned as slow `since`, and have enough strikes for a complaint.
+    pub fn laggards(&self, since: Instant) -> Vec<HolderId> {
+        let is_laggard = |it: &Shun| it.since > since && it.strikes >= STRIKES && it.down_since.is_none();
+        self.shunned.iter().filter(|(_, shun)| is_laggard(shun)).map(|(&holder, _)| holder).collect()
     }
 
     /// Whether it was taken for down in a shun that may have just ended.

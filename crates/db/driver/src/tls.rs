@@ -2,7 +2,7 @@
 
 use crate::clock::SharedEpoch;
 use crate::lock::lock;
-use crate::network::{Connection, Network, Tunnels};
+use crate::network::{Connection, Counters, Network, Tunnels};
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, Sink, StreamExt, stream};
@@ -37,13 +37,21 @@ impl Network for Connector {
         NAME.clone()
     }
 
-    fn carried_bytes(&self) -> Vec<u64> {
+    fn counters(&self) -> Counters {
         // After a device's name come eight figures for what it has received, and eight for what it has sent. Bytes are first.
         let table = std::fs::read_to_string("/proc/self/net/dev").unwrap_or_default();
         let devices =
             table.lines().filter_map(|line| line.split_once(':')).filter(|(name, _)| name.trim() != "lo");
         let counters = devices.flat_map(|(_, figures)| figures.split_whitespace().step_by(8));
-        counters.filter_map(|bytes| bytes.parse().ok()).collect()
+        let carried_bytes = counters.filter_map(|bytes| bytes.parse().ok()).collect();
+        // The first line has all cores' times in eight states, of which "stolen" is the last.
+        let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+        let times = Vec::from_iter(stat.split_whitespace().skip(1).take(8).map(|it| it.parse().unwrap_or(0)));
+        Counters {
+            carried_bytes,
+            core_time: times.iter().sum(),
+            stolen_time: times.last().copied().unwrap_or(0),
+        }
     }
 
     fn epoch(&self) -> SharedEpoch {

@@ -11,6 +11,8 @@ use tokio::time::Instant;
 
 /// A holder that lags has taken this many times as long as others.
 const SLOWER: u32 = 4;
+/// A holder is named only if most others at their best are this many times as quick as it is at its best.
+const FAR_QUICKER: f64 = 10.0;
 /// Strain takes requests that have waited for so long, and so many bytes that wait.
 const LATE: Duration = Duration::from_millis(250);
 const LEAST_BACKLOG: usize = 1 << 20;
@@ -38,11 +40,17 @@ struct Answer {
     took: Duration,
     /// Its bytes and those of earlier answers, which are forgotten by a factor of e each second.
     recent_bytes: f64,
+    /// The most bytes a second that one request has made, which is forgotten by a factor of e each minute.
+    best_pace: f64,
 }
 
 impl Answer {
     fn bytes_a_second(&self) -> f64 {
         self.recent_bytes * (-self.at.elapsed().as_secs_f64()).exp()
+    }
+
+    fn best_pace(&self) -> f64 {
+        self.best_pace * (-self.at.elapsed().as_secs_f64() / 60.0).exp()
     }
 }
 
@@ -62,7 +70,9 @@ impl Traffic {
         {
             let (key, at) = ((direction, address), Instant::now());
             let recent_bytes = bytes as f64 + self.answers.get(&key).map_or(0.0, Answer::bytes_a_second);
-            self.answers.insert(key.clone(), Answer { at, took: at - began, recent_bytes });
+            let pace = bytes as f64 / (at - began).max(Duration::from_millis(1)).as_secs_f64();
+            let best_pace = pace.max(self.answers.get(&key).map_or(0.0, Answer::best_pace));
+            self.answers.insert(key.clone(), Answer { at, took: at - began, recent_bytes, best_pace });
             *self.moved.entry(key).or_default() += bytes as u64;
         }
     }
@@ -81,14 +91,33 @@ impl Traffic {
         prompt > 2 * late
     }
 
+    /// Whether a holder's quickest save since this was last asked has come near the median holder's. The quickest has stood in
+    /// no queue, and met no stall.
+    pub fn take_quickness(&mut self, address: &Name, is_remote: IsRemote) -> bool {
+        let own = self.answers.get_mut(&(Direction::Sending, address.clone()));
+        let own = own.map_or(0.0, |answer| std::mem::take(&mut answer.best_pace));
+        let is_measure = |(direction, other): &(Direction, Name)| {
+            *direction == Direction::Sending && other != address && is_remote(other)
+        };
+        let others = self.answers.iter().filter(|(key, _)| is_measure(key)).map(|(_, it)| it.best_pace());
+        let (far_quicker, rest): (Vec<_>, Vec<_>) = others.partition(|&pace| pace > own * FAR_QUICKER);
+        far_quicker.len() <= rest.len()
+    }
+
+    pub fn has_received(&self, since: Instant, is_remote: IsRemote) -> bool {
+        let mut answers = self.answers.iter().filter(|(_, answer)| answer.at > since);
+        answers.any(|((direction, address), _)| *direction == Direction::Receiving && is_remote(address))
+    }
+
     fn catches_up_within_a_second(&self, direction: Direction, address: &Name) -> bool {
         let waiting = self.waiting.values().filter(|it| it.direction == direction && it.address == *address);
         let rate = self.answers.get(&(direction, address.clone())).map_or(0.0, Answer::bytes_a_second);
         waiting.map(|it| it.bytes as f64).sum::<f64>() < rate
     }
 
-    /// The direction in which the process is under strain, by what has happened `since`.
-    pub fn strain(&self, since: Instant, is_remote: IsRemote) -> Option<Direction> {
+    /// The direction in which the process is under strain, by what has happened `since`. A machine that has lately been found
+    /// slow has few tasks, so for such a suspect one late holder is enough.
+    pub fn strain(&self, since: Instant, is_suspect: bool, is_remote: IsRemote) -> Option<Direction> {
         let backlog = |direction| -> usize {
             let waiting =
                 self.waiting.values().filter(|it| it.direction == direction && is_remote(&it.address));
@@ -96,7 +125,7 @@ impl Traffic {
         };
         let (bytes, direction) = DIRECTIONS.map(|it| (backlog(it), it)).into_iter().max()?;
         let (prompt, late) = self.poll(direction, since, [LATE; 2], is_remote);
-        (bytes >= LEAST_BACKLOG && late > prompt.max(1)).then_some(direction)
+        (late > prompt && (is_suspect || bytes >= LEAST_BACKLOG && late > 1)).then_some(direction)
     }
 
     /// The bytes that have gone to other machines, and come from them.

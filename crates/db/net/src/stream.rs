@@ -6,12 +6,17 @@ use socket2::SockRef;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf, ReadHalf, WriteHalf};
 use tokio::net::{TcpStream, UnixStream};
+use tokio::time::{Sleep, sleep};
 use tokio_rustls::TlsStream;
 
 /// TLS encrypts at least so much for one system call.
 pub(crate) const LEAST_SEND_BYTES: usize = 64 << 10;
+/// A connection ends when its bytes go unacknowledged for this long. Otherwise TCP's growing pauses
+/// between tries would keep it silent long after a cut had healed, and a reader that is stopped would keep its answers.
+pub(crate) const UNACKNOWLEDGED: Duration = Duration::from_secs(10);
 
 pub type Reader = FrameReader<ReadHalf<Stream>>;
 pub type Writer = FrameWriter<WriteHalf<Stream>>;
@@ -24,7 +29,11 @@ pub enum Stream {
         /// or else each call would end in a short packet.
         is_corked: bool,
     },
-    Local(Socket<UnixStream>),
+    Local {
+        socket: Socket<UnixStream>,
+        /// Set while the other end takes no bytes. TCP has such a limit of its own.
+        deadline: Option<Pin<Box<Sleep>>>,
+    },
 }
 
 impl From<TlsStream<Socket<TcpStream>>> for Stream {
@@ -44,7 +53,7 @@ impl AsyncRead for Stream {
                 tls.get_mut().0.wanted = into.remaining();
                 Pin::new(tls).poll_read(context, into)
             }
-            Stream::Local(socket) => Pin::new(socket).poll_read(context, into),
+            Stream::Local { socket, .. } => Pin::new(socket).poll_read(context, into),
         }
     }
 }
@@ -67,7 +76,17 @@ impl AsyncWrite for Stream {
                 }
                 Pin::new(tls).poll_write_vectored(context, slices)
             }
-            Stream::Local(socket) => Pin::new(socket).poll_write_vectored(context, slices),
+            Stream::Local { socket, deadline } => {
+                let written = Pin::new(socket).poll_write_vectored(context, slices);
+                if written.is_ready() {
+                    *deadline = None;
+                    return written;
+                }
+                ready!(
+                    deadline.get_or_insert_with(|| Box::pin(sleep(UNACKNOWLEDGED))).as_mut().poll(context)
+                );
+                Poll::Ready(Err(io::ErrorKind::TimedOut.into()))
+            }
         }
     }
 
@@ -93,7 +112,23 @@ impl AsyncWrite for Stream {
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         match self.get_mut() {
             Stream::Tls { tls, .. } => Pin::new(tls).poll_shutdown(context),
-            Stream::Local(socket) => Pin::new(socket).poll_shutdown(context),
+            Stream::Local { socket, .. } => Pin::new(socket).poll_shutdown(context),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::io::AsyncWriteExt;
+    use tokio::time::{Instant, timeout};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_local_connection_ends_when_its_reader_has_stopped() {
+        let (socket, _stopped) = UnixStream::pair().unwrap();
+        let (mut stream, began) = (Stream::Local { socket: socket.into(), deadline: None }, Instant::now());
+        let written = timeout(10 * UNACKNOWLEDGED, stream.write_all(&vec![0; 64 << 20])).await;
+        assert_eq!(written.unwrap().unwrap_err().kind(), io::ErrorKind::TimedOut);
+        assert!(began.elapsed() >= UNACKNOWLEDGED);
     }
 }

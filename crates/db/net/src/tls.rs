@@ -8,7 +8,7 @@
 use crate::certificate::{credential_in, server_name};
 use crate::local::{Secrets, may_be_near};
 use crate::socket::Socket;
-use crate::stream::{LEAST_SEND_BYTES, Reader, Stream, Writer};
+use crate::stream::{LEAST_SEND_BYTES, Reader, Stream, UNACKNOWLEDGED, Writer};
 use crate::trains::Trains;
 use crate::{Access, AccessError, Credential, FrameError, FrameReader, FrameWriter, Gate, Pass, Right, Role};
 use rustls::crypto::ring::{cipher_suite, kx_group};
@@ -31,9 +31,6 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection is probed after this much silence, so that one to a vanished machine ends.
 const KEEPALIVE: Duration = Duration::from_secs(5);
-/// A connection ends when its bytes go unacknowledged for this long. Otherwise TCP's growing pauses
-/// between tries would keep it silent long after a cut had healed.
-const UNACKNOWLEDGED: Duration = Duration::from_secs(10);
 /// A client or a holder encrypts so much for one system call, each of which may wake the other end.
 const SEND_BYTES: usize = 256 << 10;
 const LOCAL: &[u8] = b"/local";
@@ -155,13 +152,13 @@ impl Connection {
         match self.reader.into_source().unsplit(self.writer.into_sink()) {
             Stream::Tls { tls: TlsStream::Client(stream), .. } => stream.into_inner().0.inner,
             Stream::Tls { tls: TlsStream::Server(stream), .. } => stream.into_inner().0.inner,
-            Stream::Local(_) => unreachable!("a holder has no tunnels"),
+            Stream::Local { .. } => unreachable!("a holder has no tunnels"),
         }
     }
 
     fn moved_to(self, socket: Option<UnixStream>) -> Connection {
         let Some(socket) = socket else { return self };
-        let (reader, writer) = halves(Stream::Local(socket.into()), self.format);
+        let (reader, writer) = halves(Stream::Local { socket: socket.into(), deadline: None }, self.format);
         Connection { is_local: true, reader, writer, ..self }
     }
 }

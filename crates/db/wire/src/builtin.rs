@@ -17,7 +17,7 @@ use crate::holders::{
 use crate::limits::{HOLDER_NAME, REVIEW_FILES, VOLUME_LIST};
 use crate::membership::TendMap;
 use crate::procedure::{Answer, Call, CallId, Read, ServiceId};
-use crate::rates::TellRates;
+use crate::rates::{Comparison, TellRates};
 use crate::streams::{Deliver, Trim};
 use crate::tickets::{Gives, Reach, Reaches, Subject};
 use crate::volumes::{
@@ -61,7 +61,7 @@ procedures! {
     23: GetProtection -> Protection, needs Read to "look at the holders";
     24: SetHolderState -> (), needs Administer to "change the holders";
     30: ReserveRoom -> u64, needs Write to "upload data";
-    31: TellRates -> bool, needs Work to "run tasks";
+    31: TellRates -> Comparison, needs Work to "run tasks";
     40: PinBytes -> Pinned, needs Administer to "take a backup";
     41: UnpinBytes -> (), needs Administer to "take a backup";
     42: OpenBackupEpoch -> Epoch, needs Administer to "take a backup";

@@ -208,7 +208,7 @@ impl Cluster {
                 slots: SLOTS,
                 equipment: Default::default(),
             };
-            let opening = (self.round == 0).then(|| Opening { worker: worker(), at: Time(1) });
+            let opening = (self.round == 0).then(|| Opening { worker: worker(), at: Time(1), rests: false });
             let lent = SLOTS.into();
             self.call(
                 partition,

@@ -69,6 +69,9 @@ pub struct Opening {
     pub worker: Worker,
     /// The cluster's time when the stay began. It lets the partition tell a very late repeat from a new stay.
     pub at: Time,
+    /// The worker lends nothing during this stay, since its machine is slow. It stays only to be seen, and to be told to leave.
+    #[serde(with = "Since::<15>")]
+    pub rests: bool,
 }
 
 /// What an attempt did. Large effects come in several reports, each sent once the one before has been

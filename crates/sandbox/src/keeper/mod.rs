@@ -249,9 +249,8 @@ impl Keeper {
         self.inputs.before_program();
         let ended = self.watch.run(command, input, &self.folders, line);
         let room = Room { before: self.free_at_opening, after: self.free_bytes() };
-        line.answer(
-            self.inputs.after_program().and(self.require_sound_disk()).and(ended).map(|ended| (ended, room)),
-        )
+        let is_trusted = self.inputs.after_program().and(self.require_sound_disk());
+        line.answer(ended.and_then(|ended| is_trusted.map(|()| (ended, room))))
     }
 
     fn free_bytes(&self) -> u64 {

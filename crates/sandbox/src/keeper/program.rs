@@ -86,7 +86,11 @@ impl Watch {
         folders: &Folders,
         line: &Line,
     ) -> Result<Ended, SandboxError> {
-        let _marks = self.await_gpus(&command, line)?;
+        let unstarted = |error| match error {
+            SandboxError::Blamed(_, why) => SandboxError::Unstarted(why),
+            error => error,
+        };
+        let _marks = self.await_gpus(&command, line).map_err(unstarted)?;
         if self.has_expired() {
             return Err(SandboxError::Interrupted);
         }
@@ -94,7 +98,7 @@ impl Watch {
         let limit = environment::memory_limit(&command);
         let outlives_excess = environment::has(&command, WRAPPER_VARIABLE);
         let cage = limit.and(self.cgroup.as_deref()).and_then(|parent| Cage::enter(parent).ok());
-        let child = start(&command, input, folders);
+        let child = start(&command, input, folders).map_err(unstarted);
         let is_caged =
             cage.as_ref().zip(limit).is_some_and(|(cage, limit)| cage.lock(limit, !outlives_excess).is_ok());
         let handlers = Handlers::watch(environment::has(&command, ONCE_VARIABLE));

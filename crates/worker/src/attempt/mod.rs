@@ -190,6 +190,7 @@ impl From<SandboxError> for AttemptError {
         match sandbox_error {
             SandboxError::Failed(why) => AttemptError::Failed(why),
             SandboxError::Blamed(blame, why) => AttemptError::Blamed(blame, why),
+            SandboxError::Unstarted(why) => AttemptError::Blamed(Blame::Unclear, why),
             SandboxError::Interrupted => AttemptError::Hindered("its program was interrupted".into()),
         }
     }

@@ -10,7 +10,7 @@ use super::remnants::Remnants;
 use super::reuse::OldOutputs;
 use super::{exports, imports, locations, program_inputs, program_outputs, symptoms};
 use crate::attempt::{Attempt, AttemptError};
-use crate::sandbox::{Exit, LEFTOVER_WAIT, SLOTS_VARIABLE, Sandbox, Unfinished};
+use crate::sandbox::{Exit, LEFTOVER_WAIT, SLOTS_VARIABLE, Sandbox, SandboxError, Unfinished};
 use futures::stream;
 use std::mem;
 use std::time::Duration;
@@ -182,7 +182,11 @@ async fn execute(
     attempt.begin_work();
     let ended = sandbox.run(command).await;
     attempt.release_program();
-    let ended = ended?;
+    let ended = ended.map_err(|error| match error {
+        // It may have run, and has no log to say so. Any other blame would get it a second opinion.
+        SandboxError::Blamed(_, why) if attempt.assignment.runs_once => SandboxError::Failed(why),
+        error => error,
+    })?;
     attempt.note_usage(ended.usage);
     let (exit_code, when) = match ended.exit {
         Exit::Code(code) => (code, String::new()),

@@ -182,6 +182,7 @@ impl<T: Task> Ledger<T> {
     pub fn advance(&mut self, now: Instant) {
         self.sessions.iter_mut().for_each(|session| session.return_overdue(now));
         self.review_crowding(now);
+        self.review_rest(now);
         self.refuge = self.refuge.filter(|_| self.wastes_slots(now));
         self.sessions.iter_mut().for_each(|session| session.hold_if_overdue(now));
         self.write_off_held(now);
@@ -418,6 +419,7 @@ impl<T: Task> Ledger<T> {
         let owed: u64 = self.sessions[..position].iter().map(Session::owed).sum();
         let left = u64::from(self.identity.slots).saturating_sub(held + owed);
         match &self.sessions[position] {
+            session if session.rests => 0,
             session if session.is_current() => {
                 left.min(self.crowding.most_to_lend().saturating_sub(held + owed))
             }
@@ -467,8 +469,8 @@ impl<T: Task> Ledger<T> {
             slots: self.identity.slots,
             equipment: self.identity.equipment.clone(),
         };
-        let mut session =
-            Session::new(self.last_stay, self.key, self.destination, Opening { worker, at }, now);
+        let opening = Opening { worker, at, rests: self.rest.lasts(now) };
+        let mut session = Session::new(self.last_stay, self.key, self.destination, opening, now);
         if self.leaving {
             session.leave();
         }

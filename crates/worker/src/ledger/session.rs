@@ -3,7 +3,7 @@
 use super::Task;
 use super::linger::Linger;
 use super::reserve::Reserve;
-use super::slowness::Stake;
+use super::slowness::{Stake, TaskKey};
 use crate::outfit::Gpus;
 use crate::piece::{self, Piece, Receipt};
 use bytes::Bytes;
@@ -36,6 +36,8 @@ pub struct Session<T> {
     proof: Bytes,
     pub partition: PartitionId,
     opening: Option<Opening>,
+    /// See [`Opening::rests`].
+    pub rests: bool,
     /// Whether the opening's format had no room for the machine's name, without which no input is known to be near.
     lacks_machine: bool,
     lent: u64,
@@ -137,6 +139,7 @@ impl<T: Task> Session<T> {
             key,
             proof: codec::encode(&key),
             partition,
+            rests: opening.rests,
             opening: Some(opening),
             lacks_machine: !Format::agreed().has::<14>(),
             lent: 0,
@@ -445,13 +448,13 @@ impl<T: Task> Session<T> {
         Some((slots, since))
     }
 
-    /// Returns how many attempts it has abandoned.
-    pub fn abandon_small_stakes(&mut self, now: Instant) -> usize {
+    /// Returns the tasks that it has abandoned.
+    pub fn abandon_small_stakes(&mut self, now: Instant) -> Vec<TaskKey> {
         self.running.values_mut().filter(|it| it.task.is_saving()).for_each(|it| it.stake.note_saving(now));
         let small = self.running.iter().filter(|(_, started)| started.stake.is_small(now));
-        let lease_ids = Vec::from_iter(small.map(|(&lease_id, _)| lease_id));
-        lease_ids.iter().for_each(|&lease_id| self.abandon(lease_id));
-        lease_ids.len()
+        let small = Vec::from_iter(small.map(|(&lease_id, started)| (lease_id, started.stake.task)));
+        small.iter().for_each(|&(lease_id, _)| self.abandon(lease_id));
+        small.into_iter().map(|(_, (job, task))| (self.partition, job, task)).collect()
     }
 
     fn abandon(&mut self, lease_id: LeaseId) {

@@ -42,7 +42,9 @@ impl<T: Task> Ledger<T> {
         while let Some(Waiting { session, position, task }) = self.next_to_start() {
             let taken = self.sessions.iter().flat_map(Session::taken_gpus);
             let gpus = Gpus::first_free(task.needs.amounts.count(GPU), taken);
+            let (job, number) = (task.job, task.task);
             let session = &mut self.sessions[session];
+            self.rest.note_start((session.partition, job, number), now);
             let (partition, proof) =
                 (session.partition, SessionProof { session: session.id, key: session.key });
             session.start(position, now, gpus, |assignment| start(partition, proof, assignment, gpus));

@@ -704,6 +704,7 @@ fn a_slow_worker_abandons_what_is_cheap_to_repeat_and_may_be_repeated() {
     let exchange = scenario.exchange();
     assert!(exchange.leaving && exchange.goes_on);
     assert_eq!(abandoned(&exchange), [4]);
+    scenario.exchange();
 
     scenario.pass_in_touch(2 * YOUNG);
     scenario.ledger.on_slowness(scenario.now);
@@ -715,15 +716,36 @@ fn a_slow_worker_rests_ever_longer_and_comes_back_with_one_slot() {
     let (mut scenario, mut session) = Scenario::running(0..0);
     for rest in [FIRST_REST, 2 * FIRST_REST] {
         scenario.ledger.on_slowness(scenario.now);
-        scenario.exchange();
+        assert!(scenario.exchange().goes_on);
         scenario.ledger.closed(session, scenario.now);
-        scenario.pass(rest - REVIEW);
-        assert!(scenario.send().is_none());
-        scenario.pass(REVIEW);
+        let resting = scenario.exchange();
+        assert!(resting.opening.unwrap().rests && resting.lent == 0);
+        for _ in 1..rest.as_secs() {
+            scenario.pass(Duration::from_secs(1));
+            let exchange = scenario.exchange();
+            assert!(exchange.lent == 0 && !exchange.leaving && scenario.send().is_none());
+        }
+        scenario.pass(Duration::from_secs(1));
+        let farewell = scenario.exchange();
+        assert!(farewell.leaving && farewell.goes_on && farewell.lent == 0);
+        scenario.ledger.closed(resting.session, scenario.now);
         let exchange = scenario.exchange();
-        assert_eq!((exchange.opening.is_some(), exchange.lent), (true, 1));
+        assert_eq!((exchange.opening.map(|it| it.rests), exchange.lent), (Some(false), 1));
         session = exchange.session;
     }
+}
+
+#[test]
+fn a_slow_worker_keeps_a_task_that_no_other_has_taken_during_its_rest() {
+    let (mut scenario, _) = Scenario::running(0..1);
+    scenario.ledger.on_slowness(scenario.now);
+    scenario.pass_in_touch(FIRST_REST + HEARTBEAT);
+    assert_eq!(scenario.tasks_alive(), 0);
+    scenario.ledger.sessions.retain(Session::is_current);
+    scenario.pass_in_touch(HEARTBEAT);
+    scenario.on_assignments(assignments(scenario.ledger.last_stay, 0..1));
+    scenario.ledger.on_slowness(scenario.now);
+    assert!(scenario.tasks_alive() == 1 && !scenario.ledger.rest.lasts(scenario.now));
 }
 
 #[test]

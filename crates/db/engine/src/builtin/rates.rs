@@ -5,26 +5,27 @@ use crate::{Run, Txn};
 use tablestack_wire::cluster::PartitionKind;
 use tablestack_wire::holders::Holder;
 use tablestack_wire::limits::MAX_HOLDERS;
-use tablestack_wire::rates::TellRates;
+use tablestack_wire::rates::{Comparison, TellRates};
 use tablestack_wire::{Misuse, Name, Refusal, ensure};
 
 impl Run<Builtin> for TellRates {
-    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<bool, Refusal> {
+    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<Comparison, Refusal> {
         ensure(txn.format().has::<15>(), Misuse::NoSuchProcedure)?;
         txn.require_kind(PartitionKind::Map)?;
         let (ticks, machines) = (txn.ticks(), &txn.machines);
         ensure(machines.rows.len() < MAX_HOLDERS || machines.rows.contains(&self.machine), Refusal::Busy)?;
         let was_slow = machines.is_slow(&self.machine);
-        let is_convicted = txn.system.machines.hear(&self, ticks);
+        let comparison = txn.system.machines.hear(&self, ticks);
         if txn.machines.is_slow(&self.machine) != was_slow {
             announce(txn, &self.machine);
         }
         for holder in self.laggards {
-            if txn.holders.serves(holder) {
-                txn.system.machines.complain(holder, self.machine.clone(), ticks);
+            let row = txn.holders.holders.get(&holder).filter(|_| txn.holders.serves(holder));
+            if let Some(home) = row.map(|row| row.machine.clone()) {
+                txn.system.machines.complain(holder, &home, self.machine.clone(), ticks);
             }
         }
-        Ok(is_convicted)
+        Ok(comparison)
     }
 }
 

@@ -5,14 +5,16 @@ use serde::{Deserialize, Serialize};
 use tablestack_schema::Row;
 use tablestack_tables::{Tables, Tree};
 use tablestack_wire::cluster::Alert;
-use tablestack_wire::rates::{Direction, Strain, TellRates};
+use tablestack_wire::rates::{Comparison, Direction, Strain, TellRates};
 use tablestack_wire::{HolderId, Name};
 
 /// A machine under strain is slow if the median machine is this many times as quick. It is well again at half the median.
 const SLOWER: u64 = 4;
-/// Fewer machines have no median, and one below this many bytes a second says only that they have had little to move.
-const FEWEST_MACHINES: usize = 3;
-const LEAST_MEDIAN: u64 = 4 << 20;
+/// A median below this many bytes a second says only that the machines have little to move.
+const LEAST_MEDIAN: u64 = 1 << 20;
+/// A rate counts toward the median for so long, which is less than any strain has lasted. What others could do before a
+/// strain says nothing, since its cause may be one that all would meet.
+const FRESH_TICKS: u64 = 9;
 /// At most one machine in this many is slow. If more seem to be, the cause is not theirs.
 const MOST_SLOW: usize = 3;
 /// A verdict outlasts the longest rest of a slow worker, whose next strain renews it.
@@ -20,6 +22,9 @@ const VERDICT_TICKS: u64 = 1_800;
 const MEMORY_TICKS: u64 = 6_000;
 /// A writer tries a slow holder again well within this time.
 const COMPLAINT_TICKS: u64 = 900;
+/// A busy worker tells its rate within this time, and a tick more for so many machines that take turns with it.
+const BUSY_TICKS: u64 = 100;
+const MACHINES_A_TICK: u64 = 5;
 const MOST_NAMED: usize = 32;
 
 /// What the machines' rates have in common.
@@ -35,20 +40,16 @@ pub struct Machines {
     /// On partition 0: the latest complaint of a writer about each holder that lags.
     #[table(name = "lagging_holders", key(holder))]
     complaints: Tree<HolderId, Complaint>,
-    /// The median of `sends`, or 0 if there is none.
-    median_sends: u64,
-    /// The same for `receives`.
-    median_receives: u64,
-    /// Whether a rate has changed since the medians were taken.
-    are_medians_stale: bool,
+    /// The median of the rates that have been told in the last second or so, or 0 if there is none.
+    median: u64,
+    /// Whether any rate is that new.
+    has_fresh_rates: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]
 pub(crate) struct Machine {
-    /// The bytes a second that it can send, as far as it has found.
-    sends: u64,
-    /// The same for receiving.
-    receives: u64,
+    /// The bytes a second that a worker's process was moving there, in its busier direction.
+    rate: u64,
     /// The tick at which it said so.
     heard_at: u64,
 }
@@ -57,7 +58,7 @@ pub(crate) struct Machine {
 struct Slowness {
     /// Whether it was sending, and not receiving.
     was_sending: bool,
-    /// The bytes a second that it moved while blocks were waiting.
+    /// The most bytes a second that it moved while blocks were waiting.
     rate: u64,
     /// Those of the median machine.
     median: u64,
@@ -76,9 +77,14 @@ struct Complaint {
 }
 
 impl Machines {
-    pub(crate) fn complain(&mut self, holder: HolderId, machine: Name, ticks: u64) {
+    /// If a worker is busy on the holder's `home` machine, that must be one of the two that complain. Its own strain shows a
+    /// slow link, and it meets a slow disk as others do. But it is no later than its holder if their machine is short of cores.
+    pub(crate) fn complain(&mut self, holder: HolderId, home: &Name, machine: Name, ticks: u64) {
+        let longest_silence = BUSY_TICKS + self.rows.len() as u64 / MACHINES_A_TICK;
+        let has_worker = self.rows.get(home).is_some_and(|it| ticks < it.heard_at + longest_silence);
+        let seconds = |other: &Name| *other != machine && (!has_worker || other == home || machine == *home);
         let is_seconded =
-            self.complaints.get(&holder).is_some_and(|it| it.is_seconded || it.machine != machine);
+            self.complaints.get(&holder).is_some_and(|it| it.is_seconded || seconds(&it.machine));
         self.complaints.insert(holder, Complaint { machine, is_seconded, until: ticks + COMPLAINT_TICKS });
     }
 
@@ -86,26 +92,29 @@ impl Machines {
         self.slow.contains(machine)
     }
 
-    /// Returns whether the strain shows the machine to be slow.
-    pub(crate) fn hear(&mut self, TellRates { machine, rates, strain, .. }: &TellRates, ticks: u64) -> bool {
-        let [sends, receives] = *rates;
-        self.rows.insert(machine.clone(), Machine { sends, receives, heard_at: ticks });
-        self.are_medians_stale = true;
-        let median = |is_sending| if is_sending { self.median_sends } else { self.median_receives };
-        let slowness = strain.map(|Strain { direction, rate }| {
-            let was_sending = direction == Direction::Sending;
-            Slowness { was_sending, rate, median: median(was_sending), until: ticks + VERDICT_TICKS }
+    pub(crate) fn hear(
+        &mut self,
+        TellRates { machine, rate, strain, .. }: &TellRates,
+        ticks: u64,
+    ) -> Comparison {
+        self.rows.insert(machine.clone(), Machine { rate: *rate, heard_at: ticks });
+        self.has_fresh_rates = true;
+        // A verdict that stands needs no new witnesses.
+        let standing = self.slow.get(machine).map(|it| it.median);
+        let slowness = strain.map(|Strain { direction, rate, median }| Slowness {
+            was_sending: direction == Direction::Sending,
+            rate,
+            median: median.max(self.median).max(standing.unwrap_or(0)),
+            until: ticks + VERDICT_TICKS,
         });
-        let has_place = self.is_slow(machine) || self.slow.len() < self.rows.len() / MOST_SLOW;
+        let has_place = standing.is_some() || self.slow.len() < self.rows.len() / MOST_SLOW;
         let slowness = slowness.filter(|it| has_place && it.rate < it.median / SLOWER);
-        let is_well =
-            |it: &Slowness| (if it.was_sending { sends } else { receives }) >= median(it.was_sending) / 2;
         match slowness {
             Some(slowness) => _ = self.slow.insert(machine.clone(), slowness),
-            None if self.slow.get(machine).is_some_and(is_well) => _ = self.slow.remove(machine),
+            None if standing.is_some_and(|median| *rate >= median / 2) => _ = self.slow.remove(machine),
             None => {}
         }
-        slowness.is_some()
+        Comparison { is_slow: slowness.is_some(), median: self.median, machines: self.rows.len() as u32 }
     }
 
     /// Returns the machines whose verdicts have lapsed.
@@ -115,13 +124,14 @@ impl Machines {
         let lapsed = self.slow.iter().filter(|(_, it)| it.until <= ticks);
         let lapsed = Vec::from_iter(lapsed.map(|(machine, _)| machine.clone()));
         lapsed.iter().for_each(|machine| _ = self.slow.remove(machine));
-        if std::mem::take(&mut self.are_medians_stale) {
+        if self.has_fresh_rates {
             let old = self.rows.iter().filter(|(_, it)| it.heard_at + MEMORY_TICKS <= ticks);
             for machine in Vec::from_iter(old.map(|(machine, _)| machine.clone())) {
                 self.rows.remove(&machine);
             }
-            self.median_sends = median(self.rows.iter().map(|(_, it)| it.sends));
-            self.median_receives = median(self.rows.iter().map(|(_, it)| it.receives));
+            let fresh = self.rows.iter().filter(|(_, it)| ticks < it.heard_at + FRESH_TICKS);
+            let fresh = Vec::from_iter(fresh.map(|(_, it)| it.rate));
+            (self.has_fresh_rates, self.median) = (!fresh.is_empty(), median(fresh));
         }
         lapsed
     }
@@ -147,9 +157,8 @@ impl Machines {
     }
 }
 
-fn median(rates: impl Iterator<Item = u64>) -> u64 {
-    let mut rates = Vec::from_iter(rates.filter(|&rate| rate > 0));
-    if rates.len() < FEWEST_MACHINES {
+fn median(mut rates: Vec<u64>) -> u64 {
+    if rates.len() < Comparison::FEWEST_MACHINES as usize {
         return 0;
     }
     let middle = (rates.len() - 1) / 2;

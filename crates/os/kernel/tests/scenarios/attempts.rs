@@ -66,7 +66,7 @@ impl Workshop {
         let name = format!("worker-{}", self.session.worker.0);
         let worker =
             Worker { name: name.as_str().into(), node: name.into(), slots: 1, equipment: Default::default() };
-        self.exchange(Some(Opening { worker, at: Time(1) }), Vec::new())
+        self.exchange(Some(Opening { worker, at: Time(1), rests: false }), Vec::new())
     }
 
     fn finish(&mut self, lease: Assignment, effects: Effects) -> Option<Assignment> {

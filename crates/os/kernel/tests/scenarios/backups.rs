@@ -109,7 +109,7 @@ fn an_idle_worker_on_its_way_to_another_partition_keeps_no_restore_out() {
     let worker = Worker { name: "idle".into(), node: "node".into(), slots: 1, equipment: Default::default() };
     let exchange = Exchange {
         session: SessionId { worker: WorkerId(0), stay: 1 },
-        opening: Some(Opening { worker, at: Time(1) }),
+        opening: Some(Opening { worker, at: Time(1), rests: false }),
         lent: 1,
         reserve: 0,
         leaving: false,

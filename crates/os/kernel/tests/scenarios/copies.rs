@@ -44,7 +44,7 @@ fn start(reads: &[&str]) -> Scenario {
     scenario.call(READER, Submit { job: JOB, reuses: false, chunk: 0, tasks, edges: Vec::new() }).unwrap();
     let worker =
         Worker { name: "worker".into(), node: "node".into(), slots: 64, equipment: Default::default() };
-    scenario.call(READER, exchange(Some(Opening { worker, at: Time(1) }), Vec::new())).unwrap();
+    scenario.call(READER, exchange(Some(Opening { worker, at: Time(1), rests: false }), Vec::new())).unwrap();
     scenario.settle(ALL);
     scenario
 }
@@ -122,7 +122,9 @@ fn a_task_with_more_inputs_than_are_asked_for_at_once_gets_the_latest_of_each() 
             .unwrap();
         let worker =
             Worker { name: "worker".into(), node: "node".into(), slots: 64, equipment: Default::default() };
-        scenario.call(READER, exchange(Some(Opening { worker, at: Time(1) }), Vec::new())).unwrap();
+        scenario
+            .call(READER, exchange(Some(Opening { worker, at: Time(1), rests: false }), Vec::new()))
+            .unwrap();
         for (from, to) in [(READER, HOME), (HOME, READER)].repeat(rounds_before_a_change) {
             scenario.deliver(from, to);
         }

@@ -187,8 +187,10 @@ fn a_cramped_partition_takes_only_so_many_new_workers() {
     let opening = |id| {
         let worker =
             Worker { name: "worker".into(), node: "node".into(), slots: 1, equipment: Default::default() };
-        let (session, opening) =
-            (SessionId { worker: WorkerId(id), stay: 1 }, Some(Opening { worker, at: Time(1) }));
+        let (session, opening) = (
+            SessionId { worker: WorkerId(id), stay: 1 },
+            Some(Opening { worker, at: Time(1), rests: false }),
+        );
         Exchange {
             session,
             opening,

@@ -228,7 +228,7 @@ impl Crew {
         let equipment = Equipment { amounts: memory(memory_mb), ..Equipment::default() };
         let name: Name = session.worker.to_string().into();
         let worker = Worker { name: name.clone(), node: name, slots, equipment };
-        let opening = Some(Opening { worker, at: Time(0) });
+        let opening = Some(Opening { worker, at: Time(0), rests: false });
         let exchange = Exchange {
             session,
             opening,

@@ -54,7 +54,10 @@ fn start(reads: &[&str]) -> Scenario {
             slots: 8,
             equipment: Default::default(),
         };
-        scenario.entry(partition, [exchange(partition, Some(Opening { worker, at: Time(1) }), Vec::new())]);
+        scenario.entry(
+            partition,
+            [exchange(partition, Some(Opening { worker, at: Time(1), rests: false }), Vec::new())],
+        );
     }
     scenario.settle(ALL);
     scenario

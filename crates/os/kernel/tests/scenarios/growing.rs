@@ -82,6 +82,7 @@ impl World {
         let opening = Opening {
             worker: Worker { name: "w".into(), node: "n".into(), slots: 1, equipment: Default::default() },
             at: Time(0),
+            rests: false,
         };
         let exchange = |opening, leaving, reports| Exchange {
             session,

@@ -26,7 +26,7 @@ fn a_worker_that_lends_more_than_it_has_gets_no_session() {
     let (mut scenario, session) = (Scenario::new(1), SessionId { worker: WorkerId(1), stay: 1 });
     let worker =
         Worker { name: "worker".into(), node: "node".into(), slots: 1, equipment: Default::default() };
-    let opening = Some(Opening { worker, at: Time(1) });
+    let opening = Some(Opening { worker, at: Time(1), rests: false });
     let exchange = Exchange {
         session,
         opening,

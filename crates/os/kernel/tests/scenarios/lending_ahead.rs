@@ -39,7 +39,7 @@ fn a_file_is_not_lent_ahead_to_a_partition_that_could_not_give_it_back() {
     entry(scenario, 0, Submit { job: JOB, reuses: false, chunk: 0, tasks, edges });
     let worker =
         Worker { name: "worker".into(), node: "node".into(), slots: 2, equipment: Default::default() };
-    entry(scenario, 0, exchange(Some(Opening { worker, at: Time(1) }), Vec::new()));
+    entry(scenario, 0, exchange(Some(Opening { worker, at: Time(1), rests: false }), Vec::new()));
 
     // Partition 2 never answers, which is plain to see by the time of the second.
     for (lease_id, (seconds, path)) in (0..).zip([(0, "/early"), (3, "/late")]) {

@@ -85,7 +85,8 @@ impl Scenario {
             lent_amounts: Default::default(),
             widest_elsewhere: 0,
         };
-        self.call(HOME, exchange(Some(Opening { worker, at: Default::default() }), Vec::new())).unwrap();
+        self.call(HOME, exchange(Some(Opening { worker, at: Default::default(), rests: false }), Vec::new()))
+            .unwrap();
         let lease_id = self.databases[HOME].os().scheduler.assignments(session, 0)[0].assignments[0].lease_id;
         let outcome = Some(Outcome::Done { result: [0; 32] });
         let report = Report { lease_id, part: 0, effects: Default::default(), outcome, worked: None };

@@ -43,7 +43,7 @@ impl Doubt {
             slots: 1,
             equipment: Default::default(),
         };
-        self.exchange(id, Some(Opening { worker, at: Default::default() }), Vec::new());
+        self.exchange(id, Some(Opening { worker, at: Default::default(), rests: false }), Vec::new());
     }
 
     fn report(&mut self, id: u64, lease_id: LeaseId, outcome: Outcome) {

@@ -106,7 +106,7 @@ fn a_task_is_not_blamed_for_workers_that_are_lost_after_it_has_ended() {
         );
         let exchange = |reports| Exchange {
             session,
-            opening: Some(Opening { worker: worker.clone(), at: Time(0) }),
+            opening: Some(Opening { worker: worker.clone(), at: Time(0), rests: false }),
             lent: 1,
             reserve: 0,
             leaving: false,
@@ -267,7 +267,7 @@ fn a_stuck_commit_of_a_task_that_is_still_reserved_keeps_no_slots_either() {
     );
     let exchange = |lent, leaving, reports| Exchange {
         session,
-        opening: Some(Opening { worker: worker.clone(), at: Time(0) }),
+        opening: Some(Opening { worker: worker.clone(), at: Time(0), rests: false }),
         lent,
         reserve: 4,
         leaving,

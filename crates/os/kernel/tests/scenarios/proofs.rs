@@ -23,7 +23,7 @@ fn exchange(
 ) -> Option<Assignment> {
     let worker =
         Worker { name: "worker".into(), node: "node".into(), slots: 1, equipment: Default::default() };
-    let (session, opening) = (session_proof.session, Some(Opening { worker, at: Time(1) }));
+    let (session, opening) = (session_proof.session, Some(Opening { worker, at: Time(1), rests: false }));
     let exchange = Exchange {
         session,
         opening,

@@ -43,7 +43,7 @@ impl Puppet {
     fn open(&self, scenario: &mut Scenario) {
         let equipment = Equipment { amounts: self.amounts.clone(), ..Equipment::default() };
         let worker = Worker { name: "w".into(), node: "n".into(), slots: self.slots, equipment };
-        self.exchange(scenario, Some(Opening { worker, at: Time(0) }), Vec::new());
+        self.exchange(scenario, Some(Opening { worker, at: Time(0), rests: false }), Vec::new());
     }
 
     pub fn report(

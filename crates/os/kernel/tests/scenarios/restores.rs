@@ -11,7 +11,7 @@ fn exchange(scenario: &mut Scenario, renewals: u64, reports: Vec<Report>) -> Res
     let session = SessionId { worker: WorkerId(1), stay: 1 };
     let worker =
         Worker { name: "worker".into(), node: "node".into(), slots: 1, equipment: Default::default() };
-    let opening = (renewals == 0).then_some(Opening { worker, at: Time(1) });
+    let opening = (renewals == 0).then_some(Opening { worker, at: Time(1), rests: false });
     let exchange = Exchange {
         session,
         opening,

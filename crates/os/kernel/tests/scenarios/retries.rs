@@ -54,6 +54,7 @@ fn work(scenario: &mut Scenario, at: usize, outcome: &Outcome, tasks: Vec<NamedT
             equipment: Default::default(),
         },
         at: Time(1),
+        rests: false,
     };
     scenario.call(at, Exchange { opening: Some(opening), ..exchange.clone() }).unwrap();
     let yields = Yield { value: None, additions: Additions { constants: Vec::new(), tasks } };

@@ -45,7 +45,7 @@ fn write(path: &str) -> FileOp {
 fn exchange(reports: Vec<Report>) -> Call {
     let worker =
         Worker { name: "worker".into(), node: "node".into(), slots: 8, equipment: Default::default() };
-    let opening = Some(Opening { worker, at: Time(1) });
+    let opening = Some(Opening { worker, at: Time(1), rests: false });
     Exchange {
         session: SESSION,
         opening,

@@ -82,7 +82,7 @@ impl Scheduler {
         &mut self,
         system: &System,
         id: SessionId,
-        Opening { worker, at }: Opening,
+        Opening { worker, at, rests }: Opening,
         lent: u64,
     ) -> Result<(), Refusal> {
         system.require_kind(PartitionKind::Work)?;
@@ -99,6 +99,7 @@ impl Scheduler {
         let now = system.now();
         let mut session = Session::new(worker.slots, now);
         session.machine = machine_key(&worker.equipment.machine);
+        session.rests = rests && system.format().has::<15>();
         session.renew(system.ticks(), system.header().term);
         self.sessions.insert(id, session);
         let row =

@@ -80,6 +80,9 @@ pub struct Session {
     /// A hash of the name of the worker's machine, or 0.
     #[serde(with = "Since::<14>")]
     pub(crate) machine: u64,
+    /// Whether the worker's machine is slow, so that no slots are to be expected from it.
+    #[serde(with = "Since::<15>")]
+    pub rests: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -263,7 +266,7 @@ impl Session {
 
     /// Whether its worker wants tasks, and has been heard lately.
     pub(crate) fn is_listening(&self, ticks: u64) -> bool {
-        !self.draining && ticks - self.heard < QUIET_TICKS
+        !self.draining && !self.rests && ticks - self.heard < QUIET_TICKS
     }
 
     pub(crate) fn position(&self, lease_id: LeaseId) -> Option<usize> {

@@ -27,7 +27,7 @@ fn with_idle_worker(mut cluster: Cluster, slots: u32) -> Cluster {
     let worker = Worker { name: "worker".into(), node: "node".into(), slots, equipment: Default::default() };
     let exchange = Exchange {
         session: session(),
-        opening: Some(Opening { worker, at: cluster.stamp.time }),
+        opening: Some(Opening { worker, at: cluster.stamp.time, rests: false }),
         lent: slots.into(),
         reserve: 0,
         leaving: false,

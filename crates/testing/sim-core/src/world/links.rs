@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tablestack_driver::network::Counters;
 use tablestack_wire::Name;
 
 /// Smaller frames take no time, and pass a link that drops large ones.
@@ -13,6 +14,7 @@ pub struct Links(BTreeMap<Name, Link>);
 #[derive(Default)]
 struct Link {
     bytes_a_second: u64,
+    stolen_percent: u64,
     /// Outward, and inward.
     ways: [Way; 2],
 }
@@ -29,6 +31,11 @@ impl Links {
         self.0.entry(machine).or_default().bytes_a_second = bytes_a_second;
     }
 
+    /// What the machine reports of its cores from now on. Its speed is set apart.
+    pub fn set_stolen_percent(&mut self, machine: Name, percent: u64) {
+        self.0.entry(machine).or_default().stolen_percent = percent;
+    }
+
     pub(super) fn exist(&self) -> bool {
         !self.0.is_empty()
     }
@@ -39,7 +46,7 @@ impl Links {
         for (way, machine) in
             machines.iter().enumerate().filter(|_| bytes >= LARGE_BYTES && machines[0] != machines[1])
         {
-            let Some(Link { bytes_a_second, ways }) = self.0.get_mut(machine) else { continue };
+            let Some(Link { bytes_a_second, ways, .. }) = self.0.get_mut(machine) else { continue };
             let Way { busy_until, accepted_bytes } = &mut ways[way];
             *busy_until = now.max(*busy_until)
                 + Duration::from_secs(bytes as u64).checked_div(*bytes_a_second as u32)?;
@@ -49,9 +56,13 @@ impl Links {
         Some(done - now)
     }
 
-    pub(super) fn carried_bytes(&self, machine: &Name, now: Duration) -> Vec<u64> {
-        let Some(Link { bytes_a_second, ways }) = self.0.get(machine) else { return Vec::new() };
+    pub(super) fn counters(&self, machine: &Name, now: Duration) -> Counters {
+        let Some(Link { bytes_a_second, stolen_percent, ways }) = self.0.get(machine) else {
+            return Counters::default();
+        };
         let queued = |way: &Way| (way.busy_until.saturating_sub(now) * *bytes_a_second as u32).as_secs();
-        ways.iter().map(|way| way.accepted_bytes.saturating_sub(queued(way))).collect()
+        let carried_bytes = ways.iter().map(|way| way.accepted_bytes.saturating_sub(queued(way))).collect();
+        let core_time = now.as_millis() as u64;
+        Counters { carried_bytes, core_time, stolen_time: core_time * stolen_percent / 100 }
     }
 }

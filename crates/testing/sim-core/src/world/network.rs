@@ -378,9 +378,9 @@ impl client::Network for Plug {
         self.place.machine()
     }
 
-    fn carried_bytes(&self) -> Vec<u64> {
+    fn counters(&self) -> client::Counters {
         let network = &self.sim.lock().network;
-        network.links.carried_bytes(&self.machine(), network.now)
+        network.links.counters(&self.machine(), network.now)
     }
 }
 

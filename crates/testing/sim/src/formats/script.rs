@@ -50,7 +50,7 @@ pub fn histories() -> [(Database, Vec<Entry>); 2] {
     work.receive_from(&map);
     let worker =
         Worker { name: "worker".into(), node: "node".into(), slots: 1, equipment: Default::default() };
-    work.call(&exchange(Some(Opening { worker, at: Time(1) }), Vec::new()));
+    work.call(&exchange(Some(Opening { worker, at: Time(1), rests: false }), Vec::new()));
     work.call(&exchange(None, vec![report(0, 0, None)]));
     work.call(&exchange(None, vec![report(0, 1, Some(Outcome::Done { result: [7; 32] }))]));
     let failure = Outcome::Failed { error: "why".into(), blame: Blame::Worker };

@@ -1,10 +1,11 @@
 //! Machines that are sick but not dead. A job ends, and no sound task fails, while one sound machine has room.
 
 mod hung_scratch;
+mod unequal;
 
 use super::{tell_with, with_tcp};
 use crate::Scenario;
-use crate::sim::Sim;
+use crate::sim::{Sim, os};
 use crate::workers::Workers;
 use serde_json::{Value, json};
 use std::cell::Cell;
@@ -14,8 +15,9 @@ use tablestack_client::Client;
 use tablestack_client::submit::{Pace, submit};
 use tablestack_protocol::Name;
 use tablestack_protocol::cluster::Alert;
-use tablestack_protocol::exchange::SetAside;
+use tablestack_protocol::exchange::{DrainWorker, SetAside};
 use tablestack_protocol::jobs::{Job, JobState};
+use tablestack_scheduler::Presence;
 use tablestack_sim_core::faults::Workers as _;
 use tablestack_sim_core::world::Endpoint;
 use tokio::time::{sleep, timeout};
@@ -107,6 +109,33 @@ fn a_slow_machine_is_named_and_costs_a_job_little_and_works_again_once_it_is_wel
 }
 
 #[test]
+fn a_worker_that_rests_is_listed_and_leaves_when_it_is_drained() {
+    tell_with(machines(4), async |sim, client| {
+        let workers = start(sim).await;
+        sim.world().network.links.set_speed(workers.place(0).unwrap().machine(), FULL_SPEED / 100);
+        let stays = || {
+            let world = sim.world();
+            let rows = world.work_databases().flat_map(|database| {
+                os(database).scheduler.worker_rows.iter().map(|(id, row)| (database.here(), *id, row.clone()))
+            });
+            rows.filter(|(.., row)| row.worker.node == "host0").max_by_key(|(.., row)| row.stay).unwrap()
+        };
+        let drain = async {
+            while named(sim, Alert::MACHINE_SLOW).is_empty() {
+                sleep(Duration::from_millis(100)).await;
+            }
+            sleep(Duration::from_secs(2)).await;
+            let (partition, worker, row) = stays();
+            assert_eq!(row.presence, Presence::Active);
+            client.call(partition, DrainWorker { worker }).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(stays().2.presence, Presence::Left);
+        };
+        tokio::join!(biased; run(sim, &client, "job", pairs("job", 600)), drain);
+    });
+}
+
+#[test]
 fn readers_and_writers_pass_over_a_slow_holder_without_a_worker_and_name_it() {
     tell_with(machines(1), async |sim, client| {
         let workers = start(sim).await;
@@ -126,7 +155,7 @@ fn readers_and_writers_pass_over_a_slow_holder_without_a_worker_and_name_it() {
         let machine = workers.place(0).unwrap().machine();
         workers.kill(0);
         sleep(Duration::from_secs(10)).await;
-        sim.world().network.links.set_speed(machine, FULL_SPEED / 100);
+        sim.world().network.links.set_speed(machine.clone(), FULL_SPEED / 100);
         let (_, took) = run(
             sim,
             &client,
@@ -135,13 +164,13 @@ fn readers_and_writers_pass_over_a_slow_holder_without_a_worker_and_name_it() {
         )
         .await;
         // The slow link would need over a minute for one file.
-        assert!(took < Duration::from_secs(12), "{took:?}");
-        // It is named only when writers have tried it again.
-        for name in ["first", "second", "third"] {
+        assert!(took < Duration::from_secs(8), "{took:?}");
+        // In one job each writer meets it once, for a second, which is all that it would see of a stall too.
+        for name in ["first", "second"] {
             let (job, took) = run(sim, &client, name, pairs(name, 600)).await;
             assert!(job.progress.reruns == 0 && took < Duration::from_secs(20), "{job:?} {took:?}");
         }
-        assert_eq!(named(sim, Alert::HOLDER_SLOW).len(), 1);
+        assert_eq!(named(sim, Alert::HOLDER_SLOW), [format!("holder-{machine}")]);
     });
 }
 
@@ -175,13 +204,9 @@ fn a_worker_that_cannot_fetch_stops_no_other_reader_and_is_named() {
         sim.world().network.links.set_speed(workers.place(blind).unwrap().machine(), 0);
         let read =
             |id: u32| json!({"id": id.to_string(), "sim": {"sleep_ms": 2000, "reads": ["/reference"]}});
-        let done_in_time = async {
-            sleep(Duration::from_secs(45)).await;
-            client.jobs().get("read").await.unwrap().progress.done
-        };
-        let (_, done) = tokio::join!(biased; run(sim, &client, "read", (0..2240).map(read)), done_in_time);
-        // Seven machines need 40 s for all but those that the eighth is still trying.
-        assert!(done >= 2200, "{done}");
+        let (_, took) = run(sim, &client, "read", (0..2240).map(read)).await;
+        // Seven machines need 40 s.
+        assert!(took < Duration::from_secs(45), "{took:?}");
         let set_aside = named(sim, SetAside::ALERT);
         assert!(set_aside.len() == 1 && set_aside[0].starts_with(&format!("host{blind}/")), "{set_aside:?}");
     });

@@ -4,6 +4,7 @@ mod folder;
 mod formats;
 mod inheritance;
 mod old_logs;
+mod power_cuts;
 pub mod recovery;
 mod store_disk;
 mod volumes;

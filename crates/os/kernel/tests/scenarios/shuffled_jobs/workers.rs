@@ -72,6 +72,7 @@ impl Shuffle {
                     equipment: Default::default(),
                 },
                 at: self.now,
+                rests: false,
             });
             let (leaving, goes_on, resend_from, renewals) = (false, false, None, 0);
             let exchange = Exchange {

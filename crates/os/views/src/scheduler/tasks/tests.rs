@@ -50,7 +50,7 @@ impl Scenario {
         self.stays += 1;
         let (session, lent) = (SessionId { worker: WorkerId(id), stay: self.stays }, slots.into());
         let worker = Worker { name: name.into(), node: "node".into(), slots, equipment: Default::default() };
-        let opening = Some(Opening { worker, at: Time(1) });
+        let opening = Some(Opening { worker, at: Time(1), rests: false });
         self.entry(Exchange {
             session,
             opening,
