@@ -1,6 +1,6 @@
 # Leadership leaves a slow store
 
-> Since then, [late commits and a lack of CPU count too](overload.md), and [load alone moves no leader](load-moves-no-leader.md).
+> Since then, [late commits and a lack of CPU count too](overload.md), [load alone moves no leader](load-moves-no-leader.md), and [a busy store's delay must last](bugs/leaders-change-with-no-fault.md).
 
 **Problem.** A leader commits only what its own disk has, so that it can serve every committed byte, and every
 entry crosses its link. One slow store thus slows all that it leads, though a healthy majority stands by. The

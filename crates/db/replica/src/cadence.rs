@@ -26,6 +26,8 @@ const BEATS_AVERAGED: f32 = 4.0;
 const COMMITS_AVERAGED: u32 = 16;
 /// If its commits are slow, a thread counts as loaded from this many times fewer bytes.
 const SLOW_LOAD_DIVISOR: u32 = 4;
+/// A thread's callers count as patient for this long after their calls have gathered. While it is slow, they send few.
+const PATIENT_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Cadence {
@@ -40,6 +42,7 @@ pub(crate) struct Cadence {
     /// When calls are next logged, if they gather.
     gathers_until: Option<Duration>,
     is_due: bool,
+    patient_until: Duration,
 }
 
 #[derive(Default)]
@@ -74,6 +77,11 @@ impl Cadence {
         lately(&self.hurried) > lately(&self.patient) + 0.5
     }
 
+    /// Whether the thread has lately been busy with calls that may gather.
+    pub fn has_patient_callers(&self, now: Duration) -> bool {
+        now < self.patient_until
+    }
+
     pub fn is_loaded(&self, config: &Config) -> bool {
         self.patient_bytes.mean >= config.loaded_from_bytes as f32 || self.is_strained(config)
     }
@@ -97,6 +105,7 @@ impl Cadence {
             let is_busy = self.patient.mean + self.deliveries.mean >= config.gather_from_calls as f32;
             let gather = config.gather * if self.is_strained(config) { 2 } else { 1 };
             self.gathers_until = is_busy.then(|| now + time.until_multiple_of(gather));
+            self.patient_until = if is_busy { now + PATIENT_FOR } else { self.patient_until };
         }
     }
 

@@ -22,8 +22,9 @@ const BUSY_SHARE: f64 = 0.5;
 /// come of the work that the store causes itself, such as a network tunnel's.
 const HARMLESS_WAIT: Duration = Duration::from_micros(500);
 /// A hypervisor that withholds less than this share of the cores only makes the machine a slower one. What it withholds
-/// grows with the store's own packets and writes.
+/// grows with the store's own packets and writes, and comes in bursts. So the share is a mean of about so many intervals.
 const HARMLESS_STEAL: f64 = 0.6;
+const STEALS_AVERAGED: f64 = 12.0;
 /// The unit of the times in `/proc/stat`.
 const JIFFY: Duration = Duration::from_millis(10);
 /// The columns of a core's line there.
@@ -64,11 +65,6 @@ impl Unused {
             stolen: self.stolen.saturating_sub(before.stolen),
         }
     }
-
-    /// The part that is no sign of starvation, if the cores had so much time in all.
-    fn harmless(self, all: Duration) -> Duration {
-        if self.stolen < all.mul_f64(HARMLESS_STEAL) { self.idle + self.stolen } else { self.idle }
-    }
 }
 
 /// What one interval showed.
@@ -86,6 +82,8 @@ struct Judge {
     /// The latest interval comes first.
     intervals: [Interval; MEMORY],
     is_starved: bool,
+    /// The share of the cores that the hypervisor has lately withheld.
+    steal: f64,
 }
 
 pub async fn watch(node: Arc<Node>) {
@@ -97,9 +95,9 @@ pub async fn watch(node: Arc<Node>) {
         tokio::time::sleep(INTERVAL).await;
         let now = Reading::after(&before.threads);
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let elapsed = now.at - before.at;
-        let idle = now.unused.since(before.unused).harmless(elapsed * cores as u32);
-        let cpu = judge.judge(Interval::of(&now.threads_since(&before), idle, elapsed, cores));
+        let (threads, unused) = (now.threads_since(&before), now.unused.since(before.unused));
+        let interval = judge.measure(&threads, unused, now.at - before.at, cores);
+        let cpu = judge.judge(interval);
         if cpu != told {
             node.inboxes().for_each(|inbox| inbox.push(Input::Cpu(cpu)));
         }
@@ -201,6 +199,20 @@ impl Interval {
 }
 
 impl Judge {
+    /// Stolen time always crowds a store, or one just below the harmless share would seem far better than one just above.
+    fn measure(
+        &mut self,
+        threads: &[ThreadTimes],
+        unused: Unused,
+        elapsed: Duration,
+        cores: usize,
+    ) -> Interval {
+        self.steal += (unused.stolen.div_duration_f64(elapsed * cores as u32) - self.steal) / STEALS_AVERAGED;
+        let harmless = unused.idle + if self.steal < HARMLESS_STEAL { unused.stolen } else { Duration::ZERO };
+        let went_short = Interval::of(threads, harmless, elapsed, cores).went_short;
+        Interval { went_short, ..Interval::of(threads, unused.idle, elapsed, cores) }
+    }
+
     /// A store is starved once it has gone short twice in a row. It asks for less after it has given up its
     /// leaderships, so it stays starved for as long as its cores are crowded.
     fn judge(&mut self, latest: Interval) -> Cpu {
@@ -249,14 +261,29 @@ mod tests {
         assert_eq!(Interval::of(&threads((1_000, 4_000), true), idle, SECOND, 2).crowding, 0);
     }
 
-    #[test]
-    fn a_hypervisor_crowds_a_store_only_if_it_withholds_most_of_its_cores() {
-        let crowding = |stolen: u64| {
+    /// The verdict on a busy store of two cores, after so many intervals that lost so many percent to the hypervisor.
+    fn after_steals(steals: &[(usize, u64)]) -> Cpu {
+        let mut judge = Judge::default();
+        let verdicts = steals.iter().flat_map(|&(count, percent)| vec![2 * percent; count]).map(|stolen| {
             let unused = unused_time_of("0-1", &format!("cpu0 1 1 1 0 0 1 1 {stolen} 0 0")).unwrap();
-            let threads = threads((2_000 - 10 * stolen, 4_000), true);
-            Interval::of(&threads, unused.harmless(2 * SECOND), SECOND, 2).crowding
-        };
-        assert_eq!([100, 140].map(crowding), [0, 450]);
+            let interval = judge.measure(&threads((2_000 - 10 * stolen, 4_000), true), unused, SECOND, 2);
+            judge.judge(interval)
+        });
+        verdicts.last().unwrap()
+    }
+
+    #[test]
+    fn a_hypervisor_starves_a_store_only_if_it_keeps_withholding_most_of_its_cores() {
+        assert_eq!(after_steals(&[(100, 50)]).starvation, 0);
+        assert_eq!(after_steals(&[(100, 45), (5, 70)]).starvation, 0);
+        assert_eq!(after_steals(&[(30, 70)]).starvation, 450);
+    }
+
+    #[test]
+    fn a_store_just_below_the_harmless_steal_is_no_refuge_for_one_just_above() {
+        let (below, above) = (after_steals(&[(100, 57)]), after_steals(&[(100, 63)]));
+        assert!(above.starvation > 0 && above.starvation < 2 * below.crowding, "{above:?}, {below:?}");
+        assert!(after_steals(&[(100, 63), (100, 57)]).starvation > 0, "it would get its leaderships back");
     }
 
     #[test]

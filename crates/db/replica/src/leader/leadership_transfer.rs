@@ -20,8 +20,12 @@ use tablestack_wire::NodeId;
 
 /// About how many beats go into a transferee's usual delay.
 const USUAL_BEATS: u32 = 64;
-/// No beat of slowness counts as more than this many, so that one hiccup causes no transfer.
+/// Most delays of a shared machine pass within seconds, and cost callers only as much as they are long. So a beat of slowness
+/// counts in full at this delay, and for more or less in proportion, up to [`HEAVIEST`].
+const FULL_DELAY: Duration = Duration::from_millis(400);
 const HEAVIEST: f64 = 4.0;
+/// It counts for at least this much while calls gather. Other callers wait for each commit, so it then counts at least in full.
+const LIGHTEST: f64 = 0.2;
 /// A busy leader's commit may take this much longer than its store's delay, since it waits for followers that are busy too.
 const BUSY_COMMIT: Duration = Duration::from_millis(200);
 
@@ -193,7 +197,7 @@ impl LeadershipTransfer {
             false if cx.cadence.is_loaded(&cx.config) => BUSY_COMMIT,
             false => Duration::ZERO,
         };
-        self.weigh_slowness(cx, delay.saturating_sub(excused), its.standing.delay());
+        self.weigh_slowness(cx, delay, excused, its.standing.delay());
         if self.slow_for >= cx.config.slow_timeout {
             tracing::info!(?delay, "this store is slow; transferring a leadership to store {transferee}");
             cx.pace.mark_slow(cx.now);
@@ -230,12 +234,21 @@ impl LeadershipTransfer {
     }
 
     /// Busy stores' delays vary widely, so a transferee is never taken to be faster than it usually is.
-    fn weigh_slowness(&mut self, cx: &Context, own: Duration, transferees: Duration) {
+    fn weigh_slowness(&mut self, cx: &Context, own: Duration, excused: Duration, transferees: Duration) {
         self.transferees_usual = (self.transferees_usual * (USUAL_BEATS - 1) + transferees) / USUAL_BEATS;
         let bearable = 3 * transferees.max(self.transferees_usual) + cx.config.slow_margin;
-        self.slow_for = match own.div_duration_f64(bearable.max(Duration::from_millis(1))) {
-            ..=1.0 => self.slow_for.saturating_sub(cx.config.beat),
-            times => self.slow_for + cx.config.beat.mul_f64((times - 1.0).clamp(1.0, HEAVIEST)),
+        let lightest = match cx.cadence.has_patient_callers(cx.now) {
+            true => LIGHTEST,
+            // Its entries are held up, and a transfer will be slow to get through too.
+            false if own > cx.pace.delay => HEAVIEST,
+            false => 1.0,
+        };
+        let heaviest = own.div_duration_f64(FULL_DELAY).clamp(lightest, HEAVIEST);
+        let beat = |weight: f64| cx.config.beat.mul_f64(weight.min(heaviest));
+        let unexcused = own.saturating_sub(excused);
+        self.slow_for = match unexcused.div_duration_f64(bearable.max(Duration::from_millis(1))) {
+            ..=1.0 => self.slow_for.saturating_sub(beat(1.0)),
+            times => self.slow_for + beat((times - 1.0).max(1.0)),
         };
     }
 

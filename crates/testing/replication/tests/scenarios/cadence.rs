@@ -23,7 +23,7 @@ fn entries_for(cluster: &mut Cluster, can_wait: Wait) -> u64 {
     cluster.database(A, HOME).0 - before
 }
 
-fn call(cluster: &mut Cluster, can_wait: Wait) {
+pub fn call(cluster: &mut Cluster, can_wait: Wait) {
     cluster.serial += 1;
     let id = CallId { at: cluster.stamp.time, nonce: cluster.serial.into() };
     let invocation = Invocation::new(Some(id), &RemoveMailbox { mailbox: "other".into() });

@@ -1,7 +1,9 @@
 //! The leadership leaves a store that is slow or stopping.
 
-use crate::cluster::{Cluster, seconds};
+use crate::cadence::call;
+use crate::cluster::{Cluster, STEP, seconds};
 use crate::{A, AWAY, B, C, D, E, HOME};
+use tablestack_protocol::frames::Wait;
 use tablestack_protocol::{NodeId, Refusal};
 use tablestack_replica::Cpu;
 
@@ -33,6 +35,47 @@ fn leadership_leaves_a_slow_disk_or_link_once_and_returns_when_it_is_well() {
         run_slowly(&mut cluster, A, disk, 60.0);
         assert_eq!(terms(&cluster), [home + 1, away]);
         cluster.run_until(|cluster| cluster.leader() == Some(A));
+    }
+}
+
+/// Makes calls that may gather, while the disk of `A` lets something through only so often. Returns who then leads.
+fn leader_under_load(cluster: &mut Cluster, sync: f64, time: f64) -> Option<NodeId> {
+    let steps = |time| (seconds(time).div_duration_f64(STEP) as usize).max(1);
+    for step in 1..=steps(time) {
+        cluster.store(A).stalled = step % steps(sync) != 0;
+        call(cluster, Wait::ToGather);
+        cluster.step();
+    }
+    cluster.store(A).stalled = false;
+    cluster.leader()
+}
+
+#[test]
+fn delays_that_pass_move_no_leader_whose_callers_can_wait() {
+    let mut cluster = Cluster::of(3);
+    for (sync, time) in [(0.135, 3.0), (0.7, 0.7)].repeat(3) {
+        assert_eq!(leader_under_load(&mut cluster, 0.0, 8.0), Some(A));
+        assert_eq!(leader_under_load(&mut cluster, sync, time), Some(A), "syncs of {sync} s");
+    }
+}
+
+#[test]
+fn one_slow_write_moves_no_leader() {
+    let mut cluster = Cluster::of(3);
+    cluster.run(seconds(2.0));
+    cluster.store(A).stalled = true;
+    cluster.run(seconds(0.85));
+    cluster.store(A).stalled = false;
+    cluster.run(seconds(2.0));
+    assert_eq!(cluster.leader(), Some(A));
+}
+
+#[test]
+fn a_delay_that_lasts_moves_a_leader_whose_callers_can_wait_and_the_worse_the_sooner() {
+    for (sync, time) in [(0.135, 8.5), (0.3, 3.5), (0.9, 2.0)] {
+        let mut cluster = Cluster::of(3);
+        leader_under_load(&mut cluster, 0.0, 2.0);
+        assert_eq!(leader_under_load(&mut cluster, sync, time), Some(B), "syncs of {sync} s");
     }
 }
 
