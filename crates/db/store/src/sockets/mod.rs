@@ -17,11 +17,12 @@ pub use catch_up::send_checkpoint;
 pub use links::Links;
 
 use crate::damage::serve_pages;
-use crate::node::{Hello, Holding, Maps, Node, Purpose};
+use crate::node::{Hello, Holding, Input, Maps, Node, Purpose};
 use crate::queries::Queries;
 use crate::snapshots::Snapshots;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 use tablestack_net::{Acceptor, Budget, Connection, Lobby, Service};
 use tablestack_replica::ConnectionId;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
@@ -30,6 +31,11 @@ use tokio::net::{TcpListener, TcpSocket, lookup_host};
 const HANDSHAKES: usize = 4096;
 /// Room for every client of a large cluster to come at once, after a failover.
 const BACKLOG: u32 = 8192;
+/// So many handshakes at once are a crowd. It has passed once it has not been seen in so many looks, by which time its
+/// members have made their first calls.
+const CROWD: usize = 32;
+const CALM_LOOKS: u32 = 10;
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 pub async fn listen(address: &str) -> io::Result<TcpListener> {
     let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
@@ -40,8 +46,22 @@ pub async fn listen(address: &str) -> io::Result<TcpListener> {
 }
 
 pub async fn accept(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, queries: Arc<dyn Queries>) {
+    let lobby = Lobby::new(listener, HANDSHAKES);
+    tokio::spawn(watch_for_crowds(node.clone(), lobby.head_count()));
     let serve = move |id, connection, budget| serve(node.clone(), queries.clone(), id, connection, budget);
-    accept_each(listener, acceptor, serve).await
+    accept_each(lobby, acceptor, serve).await
+}
+
+async fn watch_for_crowds(node: Arc<Node>, head_count: impl Fn() -> usize) {
+    let mut looks_left = 0u32;
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let had_crowd = looks_left > 0;
+        looks_left = if head_count() >= CROWD { CALM_LOOKS } else { looks_left.saturating_sub(1) };
+        if had_crowd != (looks_left > 0) {
+            node.inboxes().for_each(|inbox| inbox.push(Input::Crowd(!had_crowd)));
+        }
+    }
 }
 
 pub async fn accept_for_holder(
@@ -50,18 +70,17 @@ pub async fn accept_for_holder(
     listener: TcpListener,
     acceptor: Acceptor,
 ) {
-    accept_each(listener, acceptor, move |_, connection, budget| {
+    accept_each(Lobby::new(listener, HANDSHAKES), acceptor, move |_, connection, budget| {
         blocks::serve(holding.clone(), maps.clone(), connection, budget)
     })
     .await
 }
 
 async fn accept_each<F: Future<Output = ()> + Send>(
-    listener: TcpListener,
+    mut lobby: Lobby,
     acceptor: Acceptor,
     serve: impl Fn(ConnectionId, Connection, Budget) -> F + Clone + Send + 'static,
 ) {
-    let mut lobby = Lobby::new(listener, HANDSHAKES);
     for id in (0..).map(ConnectionId) {
         let accepted = lobby.accept().await;
         let Ok((socket, seat)) =
