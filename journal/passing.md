@@ -1,5 +1,7 @@
 # A heavy job uses few partitions, and a task waits for the worker that has its inputs
 
+> Since then, [a task is passed for three seconds at most](bugs/passed-task-starves.md).
+
 **Problem.** On 24 machines the bytes run sent 1.63 bytes for each byte written, where the floor is 1.25, and read 71% of its large inputs locally. Tasks held 65% of the slots' time while others waited for seconds.
 On 16 partitions a job of 80,000 tasks has one or two workers at each. Its groups differ by thousands of tasks, so the partitions run dry at different times. Their workers then leave their files behind, and read those of others.
 

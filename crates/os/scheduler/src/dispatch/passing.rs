@@ -4,7 +4,8 @@
 //! and that worker gets a task from further back. No room is left unused for this: if the same dispatch finds too few
 //! other tasks, it goes back, and gives out those that have the least to gain by waiting.
 //!
-//! A task waits only for a worker that asks for a reserve, since that one's tasks are ending briskly.
+//! A task waits only for a worker that asks for a reserve, since that one's tasks are ending briskly. It may yet
+//! never come to this task, so only a task that has lately become ready is passed.
 
 use super::locality::{Sources, large, weighed, whole_copies};
 use super::pool::Offer;
@@ -12,11 +13,14 @@ use super::spreading::BULKY_BYTES;
 use super::turns::{Queue, Turns};
 use crate::tables::{Scheduler, Session};
 use smallvec::SmallVec;
+use std::time::Duration;
 use tablestack_engine::System;
 use tablestack_protocol::{SessionId, UploadId};
 
 /// So many tasks may be passed. Each dispatch finds their inputs anew.
 const MOST_PASSED: usize = 128;
+/// A task that has been ready for this long takes its turn on any worker.
+const PATIENCE: Duration = Duration::from_secs(3);
 
 /// The tasks that have been passed in one round of a dispatch: that for free slots, or that for reserves.
 #[derive(Default)]
@@ -62,6 +66,10 @@ impl Passing {
         let bar = self.bar.unwrap_or(BULKY_BYTES);
         let bytes = large(inputs).fold(0, |sum: u64, it| sum.saturating_add(it.size));
         if bytes <= bar || !may_be_passed(queue) || !system.format().has::<15>() {
+            return false;
+        }
+        let task = scheduler.task(queue.job, queue.head.number);
+        if task.is_none_or(|task| system.now().since(task.ready_at) >= PATIENCE) {
             return false;
         }
         let sessions = || scheduler.available_sessions(system.ticks());

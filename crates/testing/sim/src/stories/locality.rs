@@ -12,7 +12,7 @@ use std::time::Duration;
 use tablestack_client::Client;
 use tablestack_client::submit::{Pace, submit};
 use tablestack_protocol::jobs::Job;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const BYTES: u64 = 100_000;
 
@@ -137,6 +137,38 @@ fn under_a_backlog_the_tasks_of_a_scatter_wait_for_the_machine_that_has_their_in
         let share = progress.local_read_bytes * 100 / progress.large_read_bytes;
         assert!(share >= 42, "{share}");
     });
+}
+
+#[test]
+fn a_task_does_not_wait_for_long_for_a_machine_that_is_busy_with_more_urgent_work() {
+    tell_with(
+        |scenario| Scenario { workers: vec![(1, 4); 8], ..machines(scenario).with_needs() },
+        async |sim, client| {
+            let start = async |name: &str, count: u32, line: fn(u32) -> Value| {
+                let line = |number: u32| {
+                    let mut line = line(number);
+                    line["id"] = number.to_string().into();
+                    format!("{line}\n")
+                };
+                let file = String::from_iter((0..count).map(line));
+                submit(&client, name, file.as_bytes(), Pace::default()).await.unwrap()
+            };
+            let _workers = Workers::start(sim);
+            sleep(Duration::from_secs(2)).await;
+            let writer = |number| {
+                let writes = [json!({"path": format!("/d/{number}"), "bytes": 10 * BYTES})];
+                json!({"labels": ["last"], "sim": {"writes": writes}})
+            };
+            client.jobs().wait(&start("writers", 8, writer).await, |_| {}).await.unwrap();
+            start("urgent", 1500, |_| json!({"priority": 10, "labels": ["last"], "sim": {"sleep_ms": 50}}))
+                .await;
+            start("bulk", 10_000, |_| json!({"sim": {"sleep_ms": 50}})).await;
+            sleep(Duration::from_secs(2)).await;
+            let readers =
+                start("readers", 8, |number| json!({"sim": {"reads": [format!("/d/{number}")]}})).await;
+            timeout(Duration::from_secs(6), client.jobs().wait(&readers, |_| {})).await.unwrap().unwrap();
+        },
+    );
 }
 
 #[test]
