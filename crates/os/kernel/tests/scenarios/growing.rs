@@ -18,7 +18,7 @@ use tablestack_protocol::mail::Body;
 use tablestack_protocol::procedure::{Answer, CallId};
 use tablestack_protocol::programs::{Log, Printed};
 use tablestack_protocol::streams::Deliver;
-use tablestack_protocol::{JobId, NodeId, PartitionId, SessionId, Time, WorkerId};
+use tablestack_protocol::{Format, JobId, NodeId, PartitionId, SessionId, Time, WorkerId};
 
 const JOB: JobId = JobId(1);
 const PARTITIONS: usize = 4;
@@ -51,7 +51,7 @@ impl World {
         let id = call.needs_id.then_some(CallId { at: Time(0), nonce: self.calls.into() });
         let mut blob = Extent { len: 1, ..Extent::default() };
         blob.address.offset = self.calls;
-        database.begin(Header { room: self.room, ..Header::default() });
+        database.begin(Header { room: self.room, format: Format::CURRENT, ..Header::default() });
         let answer = database.call(&call.encode(id), Some(blob));
         database.finish();
         database.check().unwrap();
@@ -182,8 +182,8 @@ fn a_job_ends_with_its_last_task_and_leaves_no_bytes_behind() {
 }
 
 #[test]
-fn a_job_that_spawns_while_its_tasks_take_more_disk_than_is_left_fails() {
-    let end = |disk_left, first: &str| {
+fn a_spawning_job_fails_if_it_goes_on_growing_while_its_tasks_take_more_disk_than_is_left() {
+    let end = |disk_left, first: &str, waves: u32| {
         let mut world = World::new();
         let ample = 1 << 30;
         world.room = Some(Room { now: ample, assured: ample, disk_is_short: false, disk_left });
@@ -192,11 +192,19 @@ fn a_job_that_spawns_while_its_tasks_take_more_disk_than_is_left_fails() {
             .unwrap();
         world.deliver_all();
         let work = Encoded::from_bytes(vec![0; 500_000].into());
-        let large =
-            (0..100).map(|number| NamedTask { work: work.clone(), ..task(&format!("{number:09}"), None) });
-        for task in large.chain([NamedTask { priority: 1, ..task(first, None) }]) {
-            let additions = Additions { constants: Vec::new(), tasks: vec![task] };
-            world.call(1, Grow { job: JOB, additions }).unwrap();
+        for wave in 0..waves {
+            let large =
+                |number| NamedTask { work: work.clone(), ..task(&format!("{wave}{number:09}"), None) };
+            let first =
+                |number| NamedTask { priority: 1, ..task(&format!("{first}{wave}{number:02}"), None) };
+            for task in (0..100).map(large).chain((0..8).map(first)) {
+                let additions = Additions { constants: Vec::new(), tasks: vec![task] };
+                // Nothing here is acknowledged, so one sender's streams would be congested.
+                let sender = 1 + world.calls as usize % PARTITIONS;
+                world.call(sender, Grow { job: JOB, additions }).unwrap();
+            }
+            world.deliver_all();
+            (0..4).flat_map(|_| 1..=PARTITIONS).for_each(|at| world.work(at));
         }
         world.call(0, CloseJob { job: JOB }).unwrap();
         for _ in 0..200 {
@@ -208,7 +216,8 @@ fn a_job_that_spawns_while_its_tasks_take_more_disk_than_is_left_fails() {
         }
         world.job().state
     };
-    assert_eq!(end(Some(10 << 20), "/"), JobState::Failed);
-    assert_eq!(end(Some(1 << 30), "/"), JobState::Done);
-    assert_eq!(end(Some(10 << 20), "spawns nothing"), JobState::Done);
+    assert_eq!(end(Some(10 << 20), "/", 3), JobState::Failed);
+    assert_eq!(end(Some(1 << 30), "/", 3), JobState::Done);
+    assert_eq!(end(Some(10 << 20), "spawns nothing", 3), JobState::Done);
+    assert_eq!(end(Some(0), "/", 1), JobState::Done);
 }

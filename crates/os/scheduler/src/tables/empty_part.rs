@@ -64,6 +64,7 @@ impl EmptyPart {
             offers: _,
             spawners: _,
             added_bytes: _,
+            outgrew_disk_at: _,
             ran_away_in: _,
         } = growth;
         let growth = growth.is_in_use().then(|| Box::new((homes.clone(), *key, tally.clone())));

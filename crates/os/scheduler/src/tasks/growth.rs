@@ -30,7 +30,7 @@ const STEM_BYTES: usize = MAX_ID_BYTES - 22;
 const ID_TRIES: u64 = 4096;
 /// About what a task's rows take on disk, beside what it was added with.
 const ROW_BYTES: u64 = 128;
-/// A smaller job is not what fills a disk.
+/// A job that grows by less is not what fills a disk.
 const LEAST_RUNAWAY_BYTES: u64 = 32 << 20;
 const RAN_AWAY: &str = "its job spawns more tasks than the stores' disks have room for; \
                         if that is meant, make room and run `tablestack job retry`";
@@ -74,7 +74,7 @@ impl Part {
 
 impl PartMut<'_> {
     /// A task has spawned others. The job has *run away* if its tasks that are not done take more of a store's disk than is
-    /// left. It would soon stop all jobs, so its tasks fail from now on, until it is retried.
+    /// left, and it has gone on growing since. It would soon stop all jobs, so its tasks fail from now on, until it is retried.
     pub(crate) fn watch_for_runaway(&mut self, system: &System) {
         let Some(left) = system.header().room.and_then(|room| room.disk_left) else { return };
         let Progress { tasks, done, .. } = self.progress;
@@ -84,7 +84,10 @@ impl PartMut<'_> {
         let map = system.map();
         let replicas = self.growth.homes.iter().filter_map(|home| map.partitions.get(home));
         let each = replicas.map(|it| it.replicas.len()).sum::<usize>().div_ceil(map.members().count().max(1));
-        if bytes_here.saturating_mul(each as u64) > left.max(LEAST_RUNAWAY_BYTES) {
+        let bytes = bytes_here.saturating_mul(each as u64);
+        let least = (bytes > left).then(|| bytes.min(self.growth.outgrew_disk_at.unwrap_or(u64::MAX)));
+        self.growth.outgrew_disk_at = least;
+        if least.is_some_and(|least| bytes - least > LEAST_RUNAWAY_BYTES) {
             self.growth.ran_away_in = Some(self.round);
         }
     }
