@@ -36,6 +36,28 @@ fn one_full_replica_holds_back_new_work_and_tasks_but_not_deleting() {
     }
 }
 
+#[test]
+fn a_job_that_is_done_is_compared_with_its_file_while_a_store_is_full() {
+    let cluster = Cluster::start(&["--partitions=1", "--workers=1"]);
+    let run = |file: &[u8]| cluster.run_with_input(&["run", "-", "--name=night", "--json"], file);
+    run(br#"{"id":"a","sim":{}}"#).ok();
+
+    cluster.kill(&[STORES[0]]);
+    let (config, data) = (cluster.path("store.toml"), cluster.path(STORES[0]));
+    let arguments = ["store", "--config", &config, "--node=1", "--data", &data, "--disk-reserve=999999T"];
+    let _cramped = Background::start(tablestack(&arguments).stderr(Stdio::null()));
+    let submit = |name: &str, file: &[u8]| {
+        cluster.run_with_input(&["submit", "-", "--name", name, "--timeout=3"], file)
+    };
+    let mut names = (0..).map(|number| format!("new-{number}"));
+    eventually("new jobs are refused", || submit(&names.next().unwrap(), b"").stderr.contains("free disk"));
+
+    submit("night", br#"{"id":"a","sim":{}}"#).ok();
+    assert_eq!(run(br#"{"id":"a","sim":{}}"#).ok().json()["done"], 1);
+    let refusal = submit("night", br#"{"id":"b","sim":{}}"#).stderr;
+    assert!(refusal.contains("different file"), "{refusal}");
+}
+
 /// Nights of one seed would write the same files.
 const SEEDS: [&str; 3] = ["1", "2", "3"];
 const MEMORY_LIMIT: u64 = 300 << 20;

@@ -129,22 +129,33 @@ fn on_its_own_thread(placing: Placing) -> Placing {
     outcome.boxed()
 }
 
+/// Also says whether this is known to have made the job.
+async fn open_or_resume(client: &Client, name: &str, pace: Pace, reuses: bool) -> Result<(Job, bool)> {
+    let (block_lines, user) = (pace.block_lines(), client.caller.user.clone());
+    let (open, mut room) = (OpenJob { name: name.into(), block_lines, user, reuses }, Room::new(pace));
+    loop {
+        let opened = match client.format().has::<14>() {
+            true => client.call(PartitionId::MAP, OpenOrResumeJob(open.clone())).await,
+            false => client.call(PartitionId::MAP, open.clone()).await.map(|job| (job, false)),
+        };
+        match opened {
+            Err(error) if room.waits_after(&error) => {}
+            opened => return opened,
+        }
+    }
+}
+
 impl<'a> Submission<'a> {
     /// Makes the job, or finds the one that has this name. See [`Job::reuses`].
     pub async fn open(client: &'a Client, name: &str, pace: Pace, reuses: bool) -> Result<Submission<'a>> {
         client.jobs().require_usable_name(name).await?;
-        let (block_lines, user) = (pace.block_lines(), client.caller.user.clone());
-        let (open, mut room) = (OpenJob { name: name.into(), block_lines, user, reuses }, Room::new(pace));
-        let (job, has_made_job) = loop {
-            let opened = match client.format().has::<14>() {
-                true => client.call(PartitionId::MAP, OpenOrResumeJob(open.clone())).await,
-                false => client.call(PartitionId::MAP, open.clone()).await.map(|job| (job, false)),
+        // A job that has all its tasks needs nothing saved, so the stores may be full.
+        let (job, has_made_job) =
+            match client.read(PartitionId::MAP, GetJob { name: name.into(), settled: false }).await {
+                Ok(job) if job.sealed.is_some() && !job.grows => (job, false),
+                Err(error) if error.is_unavailable() => return Err(error),
+                _ => open_or_resume(client, name, pace, reuses).await?,
             };
-            match opened {
-                Err(error) if room.waits_after(&error) => {}
-                opened => break opened?,
-            }
-        };
         // The report of an old job would pass for a check of its outputs.
         if reuses && !(job.reuses && job.state == JobState::Running) {
             return Err(Error::refused(JobRefusal::NameInUse(job.name)));

@@ -7,7 +7,7 @@ use futures::future::pending;
 use std::time::Duration;
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::cluster::GetMap;
-use tablestack_protocol::jobs::{Advice, CloseRelay, Job, JobRefusal, PinBlocks, RelayPins};
+use tablestack_protocol::jobs::{Advice, CloseRelay, ComparePins, Job, JobRefusal, PinBlocks, RelayPins};
 use tokio::time::sleep;
 
 /// How long the map partition has to itself, unless the last pins went to the relay.
@@ -60,7 +60,11 @@ impl<'a> PinSaver<'a> {
     /// The map partition is busy until all earlier pins have reached it.
     pub async fn save_on_map(&mut self, pins: &PinBlocks) -> Result<Vec<Advice>> {
         loop {
-            match self.client.call(PartitionId::MAP, pins.clone()).await {
+            let answer = match self.job.sealed.is_some() && self.client.format().has::<15>() {
+                true => self.client.read(PartitionId::MAP, ComparePins(pins.clone())).await,
+                false => self.client.call(PartitionId::MAP, pins.clone()).await,
+            };
+            match answer {
                 Err(error) if self.room.waits_after(&error) => {}
                 Err(error)
                     if self.pace.follow_workers && self.client.jobs().outlasts(self.job, &error).await => {}

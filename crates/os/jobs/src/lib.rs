@@ -27,8 +27,8 @@ use tablestack_engine::{Occasion, Query, Service, Stored, System, Txn, check};
 use tablestack_protocol::cluster::{Alert, ClusterMap, PartitionKind};
 use tablestack_protocol::growing::{BeginJob, CloseJob};
 use tablestack_protocol::jobs::{
-    GetJob, Job, JobRefusal, ListJobs, OpenJob, OpenOrResumeJob, PinBlocks, RemoveJob, RetryJob, SealJob,
-    StopJob, TouchJob, advice_on_lost_submitter,
+    ComparePins, GetJob, Job, JobRefusal, ListJobs, OpenJob, OpenOrResumeJob, PinBlocks, RemoveJob, RetryJob,
+    SealJob, StopJob, TouchJob, advice_on_lost_submitter,
 };
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::JOBS;
@@ -61,6 +61,7 @@ impl Service for Jobs {
         Stored::call::<NoteBytes>(),
         Stored::read::<GetJob>(),
         Stored::read::<ListJobs>(),
+        Stored::read::<ComparePins>(),
         Stored::message::<Progressed>(),
         Stored::message::<RelayedPins>(),
         Stored::message::<Used>(),

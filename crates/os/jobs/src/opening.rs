@@ -2,13 +2,13 @@
 
 use crate::messages::{PartOrder, RelayedPins};
 use crate::tables::{JobRow, Jobs};
-use tablestack_engine::{Handle, Run, Sender, Txn};
+use tablestack_engine::{Handle, Query, Run, Sender, System, Txn};
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::growing::{BeginJob, CloseJob, ValueAccess};
 use tablestack_protocol::ids::require_name;
 use tablestack_protocol::jobs::{
-    Advice, Job, JobMisuse, JobRefusal, JobState, OpenJob, OpenOrResumeJob, Owner, PinBlocks, Progress,
-    SealJob,
+    Advice, BlockHash, ComparePins, Job, JobMisuse, JobRefusal, JobState, OpenJob, OpenOrResumeJob, Owner,
+    PinBlocks, Progress, SealJob,
 };
 use tablestack_protocol::limits::{MAX_HOMES, PAGE_ROWS};
 use tablestack_protocol::{JobId, Misuse, Name, PartitionId, Refusal, ensure};
@@ -57,10 +57,21 @@ impl Run<Jobs> for PinBlocks {
     }
 }
 
+impl Query<Jobs> for ComparePins {
+    fn answer(&self, jobs: &Jobs, _: &System) -> Result<Vec<Advice>, Refusal> {
+        ensure(jobs.rows.get(&self.0.job).ok_or(JobRefusal::NoSuchJob)?.file_ended, JobMisuse::SealedEarly)?;
+        jobs.compare(&self.0).map(|()| jobs.advice(&self.0))
+    }
+}
+
+fn blocks(call: &PinBlocks) -> impl Iterator<Item = ((JobId, u32), BlockHash)> {
+    (call.from..).map(|block| (call.job, block)).zip(call.hashes.iter().copied())
+}
+
 impl Jobs {
-    fn pin(&mut self, txn: &Txn, call: PinBlocks, may_be_stopped: bool) -> Result<Vec<Advice>, Refusal> {
-        let Jobs { rows, pins, .. } = self;
-        let row = rows.get_mut(&call.job).ok_or(JobRefusal::NoSuchJob)?;
+    /// Refuses blocks that are not those of the job's file, as far as that has been pinned.
+    fn compare(&self, call: &PinBlocks) -> Result<(), Refusal> {
+        let row = self.rows.get(&call.job).ok_or(JobRefusal::NoSuchJob)?;
         ensure(!row.job.grows, JobMisuse::Grows)?;
         ensure(call.hashes.len() <= PAGE_ROWS, JobMisuse::TooManyBlocks)?;
         let listed = call.advice.spared.len().max(call.advice.used.len());
@@ -68,11 +79,22 @@ impl Jobs {
         // Otherwise this call has overtaken the one for the blocks before it.
         ensure(call.from <= row.blocks_pinned, Refusal::Busy)?;
         let end = call.from + call.hashes.len() as u32;
-        let blocks = || (call.from..).map(|block| (call.job, block)).zip(call.hashes.iter().copied());
-        let differs = blocks().any(|(key, hash)| pins.get(&key).is_some_and(|(pinned, _)| *pinned != hash));
+        let differs =
+            blocks(call).any(|(key, hash)| self.pins.get(&key).is_some_and(|(pinned, _)| *pinned != hash));
         let is_longer = row.file_ended && end > row.blocks_pinned;
         let is_shorter = call.last && end < row.blocks_pinned;
-        ensure(!(differs || is_longer || is_shorter), JobRefusal::DifferentFile(row.job.name.clone()))?;
+        ensure(!(differs || is_longer || is_shorter), JobRefusal::DifferentFile(row.job.name.clone()))
+    }
+
+    fn advice(&self, call: &PinBlocks) -> Vec<Advice> {
+        blocks(call).filter_map(|(key, _)| Some(self.pins.get(&key)?.1.clone())).collect()
+    }
+
+    fn pin(&mut self, txn: &Txn, call: PinBlocks, may_be_stopped: bool) -> Result<Vec<Advice>, Refusal> {
+        self.compare(&call)?;
+        let Jobs { rows, pins, .. } = self;
+        let row = rows.get_mut(&call.job).ok_or(JobRefusal::NoSuchJob)?;
+        let end = call.from + call.hashes.len() as u32;
         ensure(
             may_be_stopped || end <= row.blocks_pinned || row.job.state == JobState::Running,
             JobRefusal::Is(row.job.state),
@@ -82,7 +104,7 @@ impl Jobs {
             row.job.owner.admit(txn.caller())?;
         }
 
-        for (key, hash) in blocks().skip((row.blocks_pinned - call.from) as usize) {
+        for (key, hash) in blocks(&call).skip((row.blocks_pinned - call.from) as usize) {
             pins.insert(key, (hash, call.advice.clone()));
         }
         // A resumed submission has a worse estimate than the first, until it has read as far.
@@ -91,7 +113,7 @@ impl Jobs {
         }
         row.blocks_pinned = row.blocks_pinned.max(end);
         row.file_ended |= call.last;
-        Ok(blocks().filter_map(|(key, _)| Some(pins.get(&key)?.1.clone())).collect())
+        Ok(self.advice(&call))
     }
 }
 

@@ -78,6 +78,11 @@ pub struct PinBlocks {
     pub estimate: Option<u64>,
 }
 
+/// Answers like these pins, for a job whose whole file has been pinned. It is a read, so a full store takes it. It is since
+/// format 15.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ComparePins(pub PinBlocks);
+
 /// Has the job's relay forward these pins to the map partition, and says whether it will. It will not once it is closed.
 /// The end of the file is never forwarded. It is since format 14.
 #[derive(Clone, Debug, Serialize, Deserialize)]

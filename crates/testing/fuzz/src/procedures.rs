@@ -24,8 +24,8 @@ use tablestack_protocol::holders::{
     GetProtection, Heartbeat, ListHolders, ReportHoldings, Review, SetHolderState,
 };
 use tablestack_protocol::jobs::{
-    AwaitRound, CloseRelay, GetJob, ListJobs, OpenJob, OpenOrResumeJob, PinBlocks, RelayPins, RemoveJob,
-    RetryJob, SealJob, StopJob, TouchJob,
+    AwaitRound, CloseRelay, ComparePins, GetJob, ListJobs, OpenJob, OpenOrResumeJob, PinBlocks, RelayPins,
+    RemoveJob, RetryJob, SealJob, StopJob, TouchJob,
 };
 use tablestack_protocol::locks::{FindConflict, HasHadWriter, SetLocks};
 use tablestack_protocol::logs::{ReadLog, SaveLog};
@@ -89,7 +89,7 @@ any_of!(Read:
     LocateBlocks, ReadLog, ReadValues, ReadEndings, FindEnding, AwaitRound, ReadSection, ListWorkers,
     ListDemanding, IsLive, FindConflict, HasHadWriter, GetDirectoryTimes, GetSharers, GetSites, Review, ListHolders, GetProtection,
     LocatePlace, MarkSent, AwaitMark,
-    AwaitSteering, ShouldReturn
+    AwaitSteering, ShouldReturn, ComparePins
 );
 
 impl Call {

@@ -6,15 +6,17 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use tablestack_engine::Header;
 use tablestack_lineage::KEPT_FOR;
+use tablestack_protocol::Refusal;
 use tablestack_protocol::codec::{self, Encoded};
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::encrypted::{ContentKey, Encrypted};
 use tablestack_protocol::exchange::Effects;
 use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::growing::{
-    Additions, BeginJob, CloseJob, Grow, NamedTask, RELEASED, ReadValues, ReleaseValues, ValueName, Yield,
-    home,
+    Additions, BeginJob, CloseJob, Grow, NamedTask, RELEASED, ReadValues, ReleaseValues, ValueName, Withdraw,
+    Yield, home,
 };
 use tablestack_protocol::interpreter::Preface;
 use tablestack_protocol::jobs::{JobState, RemoveJob};
@@ -140,6 +142,16 @@ fn a_files_ancestry_leads_through_the_values_that_were_taken_and_outlives_the_jo
         delete(&mut scenario, "/sink");
         assert_eq!(parents(&scenario), expected(&[]), "seed {seed}");
     }
+}
+
+#[test]
+fn a_store_with_next_to_no_room_makes_no_rows_for_a_withdrawal() {
+    let mut scenario = run(0);
+    let at = usize::from(home(&scenario.job().partitions, "middle").0);
+    let header = Header { held: true, ..*scenario.databases[at].header() };
+    let calls = ["middle", "unknown"].map(|id| Withdraw { job: JOB, ids: vec![id.into()] });
+    let answers = scenario.entry_with(at, header, calls);
+    assert!(matches!(answers[..], [Ok(_), Err(Refusal::Full(_))]), "{answers:?}");
 }
 
 #[test]

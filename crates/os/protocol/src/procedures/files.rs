@@ -15,6 +15,9 @@ tablestack_wire::procedures! {
     9: GetDirectoryTimes -> Option<DirectoryTimes>, needs Read to "read files";
 }
 
+/// Clients remove up to so many names at a time.
+const FEW_STEPS: usize = 1024;
+
 impl Call for Transact {
     /// A path is looked up by a call, since its names may have to be borrowed. Anybody may do that.
     const LOOKUP_RIGHT: Right = Right::Read;
@@ -40,11 +43,13 @@ impl Call for Transact {
         nodes.iter().flatten().for_each(|node| node.hand_out("", give));
     }
 
-    /// A transaction that makes no names is vital if it is short. A long one keeps its loans for a while.
+    /// A transaction that makes no names is vital if it has few rows or few steps, however deep their paths. A longer one
+    /// keeps its loans for a while.
     fn class(&self) -> Class {
+        let is_short = || self.ops.len() <= FEW_STEPS || rows_of_ops(&self.ops) <= limits::PAGE_ROWS;
         if self.ops.iter().all(FileOp::only_looks) {
             Class::Lookup
-        } else if !self.ops.iter().any(FileOp::makes_names) && rows_of_ops(&self.ops) <= limits::PAGE_ROWS {
+        } else if !self.ops.iter().any(FileOp::makes_names) && is_short() {
             Class::Vital
         } else {
             Class::Growth

@@ -2,8 +2,8 @@ use super::JOBS;
 use crate::cost::{Class, Tally};
 use crate::growing::{BeginJob, CloseJob};
 use crate::jobs::{
-    Advice, GetJob, Job, ListJobs, OpenJob, OpenOrResumeJob, PinBlocks, RemoveJob, RetryJob, SealJob,
-    StopJob, TouchJob,
+    Advice, ComparePins, GetJob, Job, ListJobs, OpenJob, OpenOrResumeJob, PinBlocks, RemoveJob, RetryJob,
+    SealJob, StopJob, TouchJob,
 };
 use crate::procedure::{Call, Read};
 use crate::steering::{JoinTeam, NoteBytes, SetTeam, SteerJob, check_directory, check_team_name};
@@ -28,6 +28,7 @@ tablestack_wire::procedures! {
     13: SetTeam -> Team, needs Administer to "change the cluster";
     14: JoinTeam -> (), needs Administer to "change the cluster";
     15: NoteBytes -> (), needs Replicate to "act as a store";
+    16: ComparePins -> Vec<Advice>, needs Submit to "submit or steer jobs";
 }
 
 impl Call for OpenJob {
@@ -56,6 +57,8 @@ impl Call for PinBlocks {
         Ok(Tally::rows(self.hashes.len()))
     }
 }
+
+impl Read for ComparePins {}
 
 impl Call for SealJob {
     const SIGNED: bool = true;

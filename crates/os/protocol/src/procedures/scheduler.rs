@@ -185,6 +185,10 @@ fn count(Additions { constants, tasks }: &Additions, tally: &mut Tally) {
 impl Call for Withdraw {
     const SIGNED: bool = true;
 
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+
     fn tally(&self) -> Result<Tally, Refusal> {
         self.ids.iter().try_for_each(|id| limits::NAME.check(id.len()))?;
         Ok(Tally::rows(self.ids.len()))
@@ -194,6 +198,10 @@ impl Call for Withdraw {
 impl Call for ReleaseValues {
     const SIGNED: bool = true;
     const IDEMPOTENT: bool = true;
+
+    fn class(&self) -> Class {
+        Class::Vital
+    }
 
     fn tally(&self) -> Result<Tally, Refusal> {
         self.ids.iter().try_for_each(|id| limits::NAME.check(id.len()))?;

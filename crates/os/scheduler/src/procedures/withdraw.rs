@@ -11,12 +11,21 @@ use tablestack_engine::{OrBroken, Run, Txn};
 use tablestack_protocol::growing::Withdraw;
 use tablestack_protocol::ids::require_name;
 use tablestack_protocol::tasks::TaskState;
-use tablestack_protocol::{JobId, LeaseId, Refusal, SessionId, TaskNumber, WorkerId};
+use tablestack_protocol::{JobId, LeaseId, Refusal, SessionId, TaskNumber, WorkerId, ensure};
 
 impl Run<Scheduler> for Withdraw {
     fn run(self, scheduler: &mut Scheduler, Context { txn, .. }: Context) -> Result<(), Refusal> {
         self.ids.iter().try_for_each(require_name)?;
-        scheduler.growing_part(self.job).map_err(busy_if_early)?.owner.admit(txn.caller())?;
+        let part = scheduler.growing_part(self.job).map_err(busy_if_early)?;
+        part.owner.admit(txn.caller())?;
+        // A full store takes this call, and an id that is not known here would get rows.
+        if txn.header().held && txn.format().has::<15>() {
+            let are_known = self.ids.iter().all(|id| part.growth.numbers.contains(id));
+            ensure(
+                are_known,
+                Refusal::Full("a store has no room to withdraw tasks that it has yet to get".into()),
+            )?;
+        }
 
         for id in &self.ids {
             let Some(mut part) = scheduler.part_if_open(self.job) else { break };

@@ -5,7 +5,7 @@ use crate::cluster::{Cluster, seconds};
 use crate::{A, C, HOME};
 use bytes::Bytes;
 use tablestack_protocol::files::{FileOp, Transact};
-use tablestack_protocol::growing::BeginJob;
+use tablestack_protocol::growing::{BeginJob, ReleaseValues, Withdraw};
 use tablestack_protocol::jobs::{OpenJob, PinBlocks};
 use tablestack_protocol::limits::MAX_STATE_BYTES;
 use tablestack_protocol::mail::{Body, RemoveMailbox, Step};
@@ -69,6 +69,13 @@ fn a_full_store_takes_only_what_leaves_it_no_fuller() {
     cluster.takes_without_a_blob(transact(FileOp::Delete { path: path("/a"), recursive: true }));
     cluster.takes_without_a_blob(step(1, 8, 0));
     cluster.takes_without_a_blob(RemoveMailbox { mailbox: "words".into() });
+    cluster.takes_without_a_blob(Withdraw { job: JobId(1), ids: vec!["task".into()] });
+    cluster.takes_without_a_blob(ReleaseValues { job: JobId(1), ids: vec!["task".into()] });
+
+    let deep =
+        |n| FileOp::Delete { path: path(&format!("/night/{n}/lane/align/sorted/reads")), recursive: false };
+    cluster.takes_without_a_blob(Transact { ops: (0..1000).map(deep).collect() });
+    cluster.refuses(Transact { ops: (0..2000).map(deep).collect() });
 }
 
 #[test]

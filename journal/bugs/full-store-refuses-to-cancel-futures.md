@@ -6,4 +6,6 @@
 
 **Cause,** as read at that commit. `os/protocol/src/procedures/scheduler.rs:184`: `Withdraw` has no `class`, and so is `Growth`, unlike `CancelTask`. So is `ReleaseValues` (`:193`), which only frees room (read only). Make both `Vital`.
 
-**Not fixed.** No code was tried. `Withdraw` makes rows for ids that it does not know, so a full store cannot simply admit it. [The script](../../../checks/known/core/full-store-refuses-to-cancel-futures.py) shows it.
+**Fix.** Both are vital. `Withdraw` makes rows for an id that it does not know, since that task may be on its way. So from format 15 it refuses such an id once a store has next to no room, and the reserve bounds those rows.
+
+**Tests.** `a_full_store_takes_only_what_leaves_it_no_fuller` and `a_store_with_next_to_no_room_makes_no_rows_for_a_withdrawal`.

@@ -6,4 +6,8 @@
 
 **Cause,** as read at that commit. `client/src/submit/mod.rs:124`, `Submission::open`: `OpenOrResumeJob`, and later `PinBlocks`, are `Growth` even for a job that exists (`os/protocol/src/procedures/jobs.rs:43-58`). Look the job and its pins up by a read first.
 
-**Not fixed.** No attempt has been made yet. [The script](../../../checks/known/core/ended-job-waits-for-room.py) shows it.
+**Fix.** The submitter first reads the job. If that is sealed, nothing is opened, and the file is compared by `ComparePins`, which is a read and needs format 15. A job that was stopped before it was sealed still waits for room.
+
+**Cost.** Each submission makes one more read of partition 0.
+
+**Test.** `room::a_job_that_is_done_is_compared_with_its_file_while_a_store_is_full`.
