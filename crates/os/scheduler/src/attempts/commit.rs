@@ -140,12 +140,20 @@ impl PartMut<'_> {
         let task = self.tasks.edit(lease.task);
         // Work that was timed by a fast clock may not fit between its lease and now.
         worked.micros = worked.micros.min(system.now().since(task.leased_at).as_micros() as u64);
+        let with_slots =
+            system.now().since(task.leased_at).saturating_sub(task.waited.get().unwrap_or_default());
+        let unleased =
+            worked.micros as i64 - if lease.is_reserved { 0 } else { with_slots.as_micros() as i64 };
         task.note_work(worked);
         let is_last =
             |pending: &Pending| pending.spec.messages.checked_sub(pending.consumed) == Some(lease.messages);
         if task.attempts == 1 && task.pending().is_some_and(is_last) {
             let wait = worked.started_at.since(task.ready_at);
             self.progress.waits.record(wait);
+        }
+        if system.format().has::<15>() {
+            self.unleased_micros =
+                self.unleased_micros.saturating_add(unleased.saturating_mul(lease.slots.into()));
         }
     }
 

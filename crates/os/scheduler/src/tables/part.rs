@@ -123,7 +123,7 @@ pub struct Part {
     pub(crate) temporaries: Temporaries,
     /// How many tasks of each priority are queued.
     #[since(12)]
-    pub(super) levels: Levels,
+    pub(crate) levels: Levels,
     /// The sizes of the inputs of all its leases so far.
     #[since(12)]
     pub(crate) read_bytes: u64,
@@ -158,6 +158,10 @@ pub struct Part {
     /// The sizes of the inputs of its attempts that have ended.
     #[since(15)]
     pub(crate) given_bytes: u64,
+    /// The slot time that its ended attempts have reported, less that for which their leases had slots. A worker may start a
+    /// reserved task before its lease gets any.
+    #[since(15)]
+    pub(crate) unleased_micros: i64,
     #[tables]
     #[since(15)]
     pub(crate) further_followers: FurtherFollowers,

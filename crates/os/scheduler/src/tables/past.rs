@@ -77,7 +77,7 @@ impl Use {
         let (done, failed, reruns) =
             (part.progress.done, part.failed_before + part.progress.failed, part.progress.reruns);
         Use {
-            slot_micros: 0,
+            slot_micros: part.unleased_micros.try_into().unwrap_or(0),
             done,
             failed,
             reruns,
@@ -132,6 +132,7 @@ impl Past {
         // A rerun that its worker returns is taken back, and counted again with its next lease.
         if let Some(old) = self.counted.get(&job).filter(|_| Format::in_force().has::<15>()) {
             new.totals.reruns = new.totals.reruns.max(old.totals.reruns);
+            new.totals.slot_micros = new.totals.slot_micros.max(old.totals.slot_micros);
         }
         let old = self.counted.insert(job, new.clone()).unwrap_or_default();
         // Before format 15, a retry resets the count of failures.
