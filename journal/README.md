@@ -92,6 +92,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Few partitions, and passing](passing.md) | A heavy job uses few partitions, and a task waits for the full worker that has its inputs | measured |
 | [Steering a job](steering-jobs.md) | Pausing, resuming, a new priority, and retrying after a cancellation | the simulator |
 | [Shares of slot time](shares-of-slot-time.md) | Teams, owners and jobs share the whole cluster by the time that they hold slots | measured |
+| [Ceilings that follow use](ceilings-follow-use.md) | A team's ceiling on slots goes to its most urgent tasks that can use it, and free slots follow | measured |
 | [Realms on workers](realms-on-workers.md) | Each team with a directory has its own folders, cache and keepers | reasoning |
 | [Teams' directories](team-directories.md) | Tickets keep other teams out, and a periodic count holds the ceiling on bytes | reasoning |
 | [Leases](leases.md) | Timed by ticks in the log, so a failover reruns nothing | reasoning |

@@ -62,6 +62,8 @@ The same test found that a stranger's lookup gave "unavailable" and not its refu
 
 ## Ceilings on slots
 
+Format 15 [divides them otherwise](ceilings-follow-use.md), which ends the first two points under "Left open".
+
 A partition starts a team's tasks only within an allowance, and partition 0 grants only what no other partition can still use. So the ceiling holds without a round trip for a task, and while partition 0 is down.
 
 We first divided the ceiling in proportion to the backlogs. On a real cluster with four workers and tasks of 100 ms, a team with a ceiling of 10 then held 1.4 slots: most allowances of one slot lay where no worker was.

@@ -4,10 +4,11 @@
 //! there takes [`PartOrder`]s, and sends back how its part of the job stands, in [`PartReport`]s. The job ends when it
 //! is sealed and the reports add up.
 //!
-//! From the bottom up: `messages`, the `leads` and `allowances` that make up `shares`, `tables`, the watch on `submitters`,
+//! From the bottom up: `messages`, the `leads` and `allowances` (or `allowances14`) that make up `shares`, `tables`, the watch on `submitters`,
 //! and the procedures for `steering`, for a job's `ending` and its `opening`, and for `usage`.
 
 mod allowances;
+mod allowances14;
 mod ending;
 mod leads;
 mod messages;
@@ -19,7 +20,8 @@ mod tables;
 mod usage;
 
 pub use messages::{
-    JobUse, PartOrder, PartReport, Party, Progressed, RelayedPins, Standing, Standings, Tally, Used,
+    Ask, JobUse, PartOrder, PartReport, Party, Progressed, RelayedPins, Standing, Standings, Tally, Urgency,
+    Used,
 };
 pub use tables::{JobRow, Jobs};
 

@@ -117,7 +117,7 @@ impl Message for Used {
     const NUMBER: u8 = 2;
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobUse {
     pub job: JobId,
     /// Its slot time since the last report.
@@ -130,6 +130,28 @@ pub struct JobUse {
     pub queued: u64,
     /// The slots that the widest of those needs, of all that its team's ceiling lets run.
     pub width: u32,
+    /// If its team has a ceiling on slots: what it could use beyond what it holds.
+    #[serde(with = "Since::<15>")]
+    pub asks: Vec<Ask>,
+}
+
+/// Slots that some ready tasks could use.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ask {
+    pub urgency: Urgency,
+    pub slots: u64,
+    /// Fewer slots than this may be of no use.
+    pub width: u32,
+}
+
+/// The greatest is served first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Urgency {
+    /// The tasks have had an allowance, and found no worker.
+    Resting,
+    /// No task waits, but those that run may be followed by others.
+    Following,
+    Priority(i8),
 }
 
 /// One of those that share slots: the teams share the cluster's, a team's owners share the team's, and so on.

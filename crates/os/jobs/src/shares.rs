@@ -17,7 +17,7 @@ pub(crate) struct Shares {
     pub leads: Tree<Party, (u64, Standing)>,
     /// The part of each team's ceiling on slots that each partition has.
     #[table(name = "allowances", key(team, grantee), value(allowance))]
-    pub allowances: Tree<(Name, PartitionId), Allowance>,
+    pub allowances: Tree<(Name, PartitionId), Allowance, 51>,
     /// The tick of that reckoning.
     pub reckoned_at: u64,
 }

@@ -1,8 +1,9 @@
 //! Answering a partition's report of its slots with its parties' [leads](crate::leads) and [allowances](crate::allowances).
 
-use crate::allowances::{Allowance, Need};
+use crate::allowances::{Allowance, Bid, JobAsk, Need, STALE_TICKS};
 use crate::leads::{Holding, Rivals, Whole, gain, reckon};
 use crate::messages::{JobUse, Party, Standings, Used};
+use crate::shares::Shares;
 use crate::tables::Jobs;
 use std::collections::{BTreeMap, BTreeSet};
 use tablestack_engine::{Handle, Sender, Txn};
@@ -10,8 +11,6 @@ use tablestack_protocol::jobs::Job;
 use tablestack_protocol::steering::Steering;
 use tablestack_protocol::{Name, PartitionId};
 
-/// An older report is from a partition that is down, and counts toward no lead.
-const STALE_TICKS: u64 = 30;
 /// Leads are worked out anew for a report that comes so long after the last reckoning.
 const RECKON_EVERY_TICKS: u64 = 2;
 
@@ -78,25 +77,36 @@ impl Jobs {
     }
 
     fn grant_allowances(&mut self, txn: &Txn, to: PartitionId, uses: &[JobUse]) -> BTreeMap<Name, u64> {
-        let mut needs = BTreeMap::<&Name, Need>::new();
+        let mut needs = BTreeMap::<&Name, (Need, Vec<JobAsk>)>::new();
         for (it, row) in uses.iter().filter_map(|it| Some((it, self.rows.get(&it.job)?))) {
-            let need = needs.entry(&row.job.steering.team).or_default();
+            let (need, asks) = needs.entry(&row.job.steering.team).or_default();
             need.held += it.busy + it.reserved;
             need.queued_slots = need.queued_slots.saturating_add(it.queued.saturating_mul(it.width.into()));
             need.width = need.width.max(it.width.into());
+            asks.extend(it.asks.iter().map(|&ask| (ask, row.job.owner, it.job)));
         }
-        let (allowances, mut granted) = (&mut self.shares.allowances, BTreeMap::new());
+        let Shares { allowances, leads, .. } = &mut self.shares;
+        let ahead = |owner, job| {
+            [Party::Owner(owner), Party::Job(job)]
+                .map(|party| leads.get(&party).map_or(0, |it| it.1.ahead_ms))
+        };
+        let (mut granted, ticks) = (BTreeMap::new(), txn.ticks());
         for (team, terms) in &txn.map().teams.rows {
             let last = allowances.remove(&(team.clone(), to));
+            let last = last.as_ref();
             // The partition may use its last allowance until this answer arrives.
-            let need = needs.get(team).copied().or(last.filter(|it| it.slots > 0).map(|_| Need::default()));
-            let Some((ceiling, need)) = terms.max_slots.zip(need) else { continue };
+            let need = needs.remove(team).or(last.filter(|it| it.slots > 0).map(|_| Default::default()));
+            let Some((ceiling, (need, asks))) = terms.max_slots.map(u64::from).zip(need) else { continue };
             let others = allowances.iter_from(&(team.clone(), PartitionId::default()));
-            let others =
-                Vec::from_iter(others.map_while(|((of, at), it)| (of == team).then_some((*at, *it))));
-            let next = Allowance::next(last, (to, need), &others, ceiling.into(), txn.ticks());
-            allowances.insert((team.clone(), to), next);
+            let others = Vec::from_iter(others.map_while(|((of, at), it)| (of == team).then_some((*at, it))));
+            let next = if txn.format().has::<15>() {
+                let bid = Bid::new(asks, need.held, &ahead, ticks);
+                Allowance::next(last, (to, need.held, bid), &others, (ceiling, &ahead), ticks)
+            } else {
+                Allowance::next_before_15(last, (to, need), &others, ceiling, ticks)
+            };
             granted.insert(team.clone(), next.slots);
+            allowances.insert((team.clone(), to), next);
         }
         granted
     }

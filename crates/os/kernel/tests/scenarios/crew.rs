@@ -26,12 +26,15 @@ pub struct Crew {
     /// The job of the tasks that are submitted next, and the file that they read.
     pub job: JobId,
     pub reads: Option<&'static str>,
+    pub retries: u32,
     /// The memory of the tasks that are submitted next, or of the workers that are hired next.
     pub memory_mb: u32,
     /// Whether the two partitions hear nothing of each other.
     pub is_split: bool,
     /// Whether they talk to the map partition too.
     pub hears_map: bool,
+    /// One that does not, all the same.
+    pub cut_from_map: Option<usize>,
 }
 
 struct Hand {
@@ -54,6 +57,8 @@ impl Crew {
             memory_mb: 0,
             is_split: false,
             hears_map: false,
+            cut_from_map: None,
+            retries: 0,
         };
         // The start of 1970 stands for never.
         crew.wait(1);
@@ -75,7 +80,13 @@ impl Crew {
     ) -> TaskNumber {
         let first = self.homes.len() as TaskNumber;
         let needs = Demand { amounts: memory(self.memory_mb), ..Demand::default() }.into();
-        let spec = Spec { priority, needs, reads: self.reads.into_iter().collect(), ..Spec::default() };
+        let spec = Spec {
+            priority,
+            retries: self.retries,
+            needs,
+            reads: self.reads.into_iter().collect(),
+            ..Spec::default()
+        };
         let task = |(number, slots): (TaskNumber, _)| NewTask {
             number,
             id: number.to_string().into(),
@@ -158,8 +169,10 @@ impl Crew {
                 self.carry(THERE, HERE);
             }
             if self.hears_map {
-                [HERE, THERE].into_iter().for_each(|at| self.carry(at, MAP));
-                [HERE, THERE].into_iter().for_each(|at| self.carry(MAP, at));
+                let heard =
+                    Vec::from_iter([HERE, THERE].into_iter().filter(|&at| Some(at) != self.cut_from_map));
+                heard.iter().for_each(|&at| self.carry(at, MAP));
+                heard.iter().for_each(|&at| self.carry(MAP, at));
             }
             (0..self.hands.len()).for_each(|hand| self.follow_orders(hand));
         }

@@ -5,6 +5,7 @@ mod answers;
 mod attempts;
 mod backpressure;
 mod backups;
+mod ceilings;
 mod chores;
 mod claims;
 mod copies;

@@ -1,20 +1,21 @@
-//! Teams, owners and jobs share slot time, and teams keep to their ceilings.
+//! Teams, owners and jobs share slot time.
 
-use crate::crew::{Crew, HERE, THERE};
+use crate::crew::{Crew, DONE, HERE, THERE};
 use crate::scenario::Kernel;
 use std::collections::BTreeMap;
+use tablestack_protocol::exchange::Worked;
 use tablestack_protocol::limits::TICK;
 use tablestack_protocol::roles::{Credential, Role};
-use tablestack_protocol::steering::{Change, JoinTeam, SetTeam, SteerJob, SteeringRefusal};
-use tablestack_protocol::tasks::TaskState::{Ready, Running};
+use tablestack_protocol::steering::{JoinTeam, SetTeam};
+use tablestack_protocol::tasks::TaskState::{Reserved, Running};
 use tablestack_protocol::{JobId, TaskNumber};
 
-const SLOTS: u32 = 16;
-const TICKS: u64 = 300;
-const BOTH: &[usize] = &[HERE, THERE];
+pub const SLOTS: u32 = 16;
+pub const TICKS: u64 = 300;
+pub const BOTH: &[usize] = &[HERE, THERE];
 
-struct Cluster {
-    crew: Crew,
+pub struct Cluster {
+    pub crew: Crew,
     now: u64,
     /// For how many ticks each job's tasks run.
     lengths: BTreeMap<JobId, u64>,
@@ -23,14 +24,14 @@ struct Cluster {
 
 impl Cluster {
     /// Eight workers, with reserves of this size.
-    fn new(reserve: u32) -> Cluster {
+    pub fn new(reserve: u32) -> Cluster {
         let mut crew = Crew::new();
         crew.hears_map = true;
         (0..8).for_each(|hand| _ = crew.hire(BOTH[hand % 2], SLOTS / 8, reserve));
         Cluster { crew, now: 0, lengths: BTreeMap::new(), ends: BTreeMap::new() }
     }
 
-    fn team(&mut self, set: SetTeam, owners: &[u64]) {
+    pub fn team(&mut self, set: SetTeam, owners: &[u64]) {
         for &number in owners {
             let credential = Credential { role: Role::Submitter, number };
             self.crew.command(JoinTeam { credential, team: set.name.clone() }).unwrap();
@@ -38,16 +39,21 @@ impl Cluster {
         self.crew.command(set).unwrap();
     }
 
-    /// A job that has enough tasks to fill the cluster alone.
-    fn job(&mut self, owner: u64, partitions: &[usize], width: u32, length: u64) {
+    /// A job without tasks yet. Those will run for so many ticks.
+    pub fn open_job(&mut self, owner: u64, length: u64) {
         self.crew.open_job(owner);
         self.lengths.insert(self.crew.job, length);
+    }
+
+    /// A job that has enough tasks to fill the cluster alone.
+    pub fn job(&mut self, owner: u64, partitions: &[usize], width: u32, length: u64) {
+        self.open_job(owner, length);
         let tasks = (TICKS * u64::from(SLOTS / width) / length) as usize;
         partitions.iter().for_each(|&at| _ = self.crew.submit_of_widths(at, vec![width; tasks], 0));
     }
 
     /// The slots that each job has held in each tick.
-    fn run(&mut self, ticks: u64) -> Vec<Vec<u32>> {
+    pub fn run(&mut self, ticks: u64) -> Vec<Vec<u32>> {
         let mut held = vec![Vec::new(); self.lengths.len()];
         for _ in 0..ticks {
             self.now += 1;
@@ -65,7 +71,7 @@ impl Cluster {
 
     /// Each job gets its part of the slot time to within a tenth, and few slots idle.
     #[track_caller]
-    fn shares_are(&mut self, expected: &[f64]) {
+    pub fn shares_are(&mut self, expected: &[f64]) {
         self.run(20);
         let used = Vec::from_iter(self.run(TICKS).iter().map(|slots| f64::from(slots.iter().sum::<u32>())));
         let all: f64 = used.iter().sum();
@@ -75,12 +81,8 @@ impl Cluster {
     }
 }
 
-fn weighing(name: &str, weight: u32) -> SetTeam {
+pub fn weighing(name: &str, weight: u32) -> SetTeam {
     SetTeam { name: name.into(), weight: Some(weight), ..SetTeam::default() }
-}
-
-fn capped(slots: u32) -> SetTeam {
-    SetTeam { max_slots: Some(Some(slots)), ..weighing("capped", 1) }
 }
 
 #[test]
@@ -113,6 +115,21 @@ fn teams_share_by_weight_and_then_their_owners_and_jobs_evenly() {
 }
 
 #[test]
+fn the_history_has_the_work_of_a_task_that_ends_before_its_lease_has_slots() {
+    let mut crew = Crew::new();
+    crew.hire(HERE, 1, 1);
+    let [first, second] = crew.submit(HERE, 1, 0);
+    crew.wait(10);
+    assert_eq!(crew.states([first, second]), [Running, Reserved]);
+    let recorded = |crew: &Crew| -> u64 {
+        crew.scenario.databases[HERE].os().scheduler.past.minutes.iter().map(|it| it.1.slot_micros).sum()
+    };
+    let (before, started_at) = (recorded(&crew), crew.task(second).leased_at);
+    crew.report(second, DONE, Some(Worked { started_at, micros: 300_000, usage: None, input_bytes: 0 }));
+    assert_eq!(recorded(&crew) - before, 300_000);
+}
+
+#[test]
 fn the_history_has_all_the_slot_time_of_tasks_that_began_in_reserves() {
     let mut cluster = Cluster::new(4);
     cluster.job(1, BOTH, 1, 10);
@@ -124,60 +141,4 @@ fn the_history_has_all_the_slot_time_of_tasks_that_began_in_reserves() {
     let before = recorded(&cluster);
     let held: u32 = cluster.run(60).iter().flatten().sum();
     assert_eq!(u128::from(recorded(&cluster) - before), (TICK * held).as_micros());
-}
-
-#[test]
-fn a_team_never_passes_its_ceiling_and_the_others_get_the_rest() {
-    for (ceiling, width) in [(1, 1), (5, 1), (3, 2)] {
-        let mut cluster = Cluster::new(0);
-        cluster.team(capped(ceiling), &[1]);
-        cluster.job(1, &[HERE], width, 4);
-        cluster.job(1, &[THERE], width, 4);
-        cluster.job(2, BOTH, 1, 4);
-        let held = cluster.run(TICKS);
-        let most = held[0].iter().zip(&held[1]).map(|(here, there)| here + there).max().unwrap();
-        let [here, there, other] =
-            [0, 1, 2].map(|job| f64::from(held[job].iter().sum::<u32>()) / TICKS as f64);
-        let usable = f64::from(ceiling / width * width);
-        assert!(most <= ceiling, "{most} slots of {ceiling}");
-        assert!(
-            here.min(there) >= 0.3 * usable && here + there >= 0.7 * usable,
-            "{here} and {there} of {ceiling}"
-        );
-        assert!(other >= 0.9 * f64::from(SLOTS - ceiling), "{other} beside {ceiling}");
-    }
-}
-
-#[test]
-fn a_ceiling_holds_while_the_map_partition_is_down_and_follows_the_operator() {
-    let mut cluster = Cluster::new(0);
-    cluster.team(capped(6), &[1]);
-    cluster.job(1, BOTH, 1, 4);
-    cluster.run(20);
-    cluster.crew.hears_map = false;
-    assert_eq!(cluster.run(100)[0].iter().max(), Some(&6));
-    cluster.crew.hears_map = true;
-    for (ceiling, expected) in [(Some(2), 2), (Some(0), 0), (None, SLOTS)] {
-        cluster.crew.command(SetTeam { max_slots: Some(ceiling), ..capped(0) }).unwrap();
-        cluster.run(20);
-        assert_eq!(cluster.run(20)[0].iter().max(), Some(&expected));
-    }
-}
-
-#[test]
-fn a_teams_tasks_run_at_no_higher_priority_than_its_ceiling() {
-    let mut cluster = Cluster::new(0);
-    cluster.team(SetTeam { max_priority: Some(Some(5)), ..weighing("modest", 1) }, &[1]);
-    let crew = &mut cluster.crew;
-    crew.open_job(3);
-    let running: [_; SLOTS as usize] = crew.submit(HERE, 1, 0);
-    crew.wait(20);
-    crew.open_job(1);
-    let [greedy] = crew.submit(HERE, 1, 100);
-    let refusal = crew.command(SteerJob { job: crew.job, change: Change::Priority(6) }).unwrap_err();
-    assert!(matches!(refusal.named(), Some(SteeringRefusal::AboveCeiling { ceiling: 5, .. })));
-    crew.open_job(2);
-    let [urgent] = crew.submit(HERE, 1, 6);
-    crew.finish(running[0]);
-    assert_eq!(crew.states([greedy, urgent]), [Ready, Running]);
 }

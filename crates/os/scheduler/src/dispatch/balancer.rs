@@ -86,7 +86,7 @@ impl Scheduler {
             let unmoved = movable.len();
             let own = wants.iter().find(|want| want.has > 0);
             requests.retain(|request| {
-                let may_wait = shortage.staging && request.want.has > 0;
+                let may_wait = shortage.staging && request.want.has > 0 || request.want.is_for_allowance;
                 request.is_live(txn.ticks())
                     && (may_wait || !self.serve(txn, shortage, request, own, &mut movable))
             });

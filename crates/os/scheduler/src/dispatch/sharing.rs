@@ -28,7 +28,15 @@ impl Part {
         let widths = self.heads().map(|head| head.slots).filter(|&slots| slots <= ceiling);
         let width = widths.max().filter(|_| !self.is_blocked()).unwrap_or(0);
         let queued = if width > 0 { self.queued() as u64 } else { 0 };
-        JobUse { job, slot_ticks, busy: self.busy_slots, reserved: self.reserved_slots, queued, width }
+        JobUse {
+            job,
+            slot_ticks,
+            busy: self.busy_slots,
+            reserved: self.reserved_slots,
+            queued,
+            width,
+            asks: Vec::new(),
+        }
     }
 }
 
@@ -53,10 +61,13 @@ impl Scheduler {
             || !self.balancer.requests.is_empty()
             || !self.sharing.standings.parties.is_empty()
             || self.queues.has_teams();
-        let uses = if is_contended { self.uses() } else { Vec::new() };
+        let mut uses = if is_contended { self.uses() } else { Vec::new() };
         self.sharing.slot_ticks.clear();
         if txn.is_stalled(PartitionId::MAP) || uses.is_empty() && !self.sharing.owes_report() {
             return;
+        }
+        if txn.format().has::<15>() {
+            self.add_asks(txn.ticks(), &mut uses);
         }
         self.sharing.reported_at = txn.ticks();
         self.sharing.is_unanswered = true;
@@ -122,7 +133,8 @@ impl Scheduler {
     /// The slots that must stay here for teams at their ceilings. Such a team wants no worker, but will fill each slot
     /// that its tasks free.
     pub(super) fn slots_for_allowances(&self) -> u64 {
-        self.sharing.standings.allowances.values().sum()
+        let allowed: u64 = self.sharing.standings.allowances.values().sum();
+        allowed.min(self.sharing.usable_slots.unwrap_or(u64::MAX))
     }
 
     /// The most slots that the tasks of these jobs may take now.

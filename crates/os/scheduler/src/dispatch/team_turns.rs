@@ -1,6 +1,6 @@
 //! What each team holds during one dispatch, and whether it may hold more.
 
-use crate::tables::{Part, Scheduler};
+use crate::tables::{Part, QueueKey, Scheduler};
 use smallvec::SmallVec;
 use std::ops::{Index, IndexMut};
 use tablestack_jobs::Party;
@@ -30,7 +30,7 @@ pub(super) enum Admission {
     Start,
     /// Its team gets no further turn, so that narrower tasks do not use up the room that this one waits for.
     TeamWaits,
-    /// It is wider than its team's ceiling.
+    /// It is wider than its team's ceiling, or [rests](super::asks).
     PassOver,
 }
 
@@ -101,10 +101,13 @@ impl TeamTurn {
         self.room = self.room.saturating_sub(slots);
     }
 
-    pub fn admit(&mut self, width: u32) -> Admission {
-        if u64::from(width) <= self.room {
+    pub fn admit(&mut self, scheduler: &Scheduler, head: QueueKey) -> Admission {
+        let stall = || scheduler.sharing.stalls.get(&(self.name.clone(), head.footprint()));
+        if u64::from(head.slots) <= self.room {
             Admission::Start
-        } else if self.terms.max_slots.is_some_and(|ceiling| width > ceiling) {
+        } else if self.terms.max_slots.is_some_and(|ceiling| head.slots > ceiling)
+            || stall().is_some_and(|stall| stall.rests_until.is_some())
+        {
             Admission::PassOver
         } else {
             self.room = 0;

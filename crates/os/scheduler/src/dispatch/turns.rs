@@ -373,7 +373,7 @@ impl Turns {
                     }
                 }
             }
-            match self.first().map(|queue| self.teams[team].admit(queue.width())) {
+            match self.first().map(|queue| self.teams[team].admit(scheduler, queue.head)) {
                 Some(Admission::TeamWaits) => self.first = None,
                 Some(Admission::PassOver) => _ = self.drop_first(),
                 Some(Admission::Start) | None => {}

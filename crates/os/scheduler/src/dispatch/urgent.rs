@@ -11,6 +11,9 @@
 //! A wide task needs several slots of one worker, and those seldom come free together. So a worker is also sent on if it
 //! has more free slots than the asker has gathered so far. The asker keeps it until the task fits.
 //! One that is [overdue](super::claims) gets more workers, and also goes before the tasks of its own priority.
+//!
+//! A team with a ceiling can use slots only where it has an allowance. So while it is behind, its wants for that go before
+//! the other teams' tasks of their priority too.
 
 use super::pool::{Dispatch, Offer};
 use super::turns::Queue;
@@ -25,12 +28,27 @@ impl Scheduler {
     pub(super) fn yield_to_urgent(&mut self, txn: &mut Txn, dispatch: &mut Dispatch, queue: Queue) {
         self.yield_to_rivals(txn, dispatch, queue);
         let rank @ (priority, has_claim) = (queue.priority(), queue.claimed_at.is_some());
-        if dispatch.yielded_above.replace(rank) == Some(rank) {
-            return;
+        if dispatch.yielded_above.replace(rank) != Some(rank) {
+            self.yield_to(txn, dispatch, |request| {
+                request.outranks(priority, has_claim) && !request.want.is_for_allowance
+            });
         }
+        if !self.sharing.standings.parties.is_empty()
+            && !has_claim
+            && self.balancer.requests.iter().any(|request| request.want.is_for_allowance)
+            && let Some(own) = self.standing_of(queue.job)
+        {
+            self.yield_to(txn, dispatch, |Request { want, .. }| {
+                let is_behind = want.standing.as_ref().is_some_and(|theirs| theirs.has_team_behind(&own));
+                want.is_for_allowance && want.priority == priority && is_behind
+            });
+        }
+    }
+
+    fn yield_to(&mut self, txn: &mut Txn, dispatch: &mut Dispatch, goes_first: impl Fn(&Request) -> bool) {
         let mut requests = mem::take(&mut self.balancer.requests);
         requests.retain_mut(|request| {
-            if request.outranks(priority, has_claim) && request.is_live(txn.ticks()) {
+            if goes_first(request) && request.is_live(txn.ticks()) {
                 let width = request.want.width;
                 dispatch.promise_to(request, self.worth_of_a_worker(txn), |id| {
                     self.sessions.get(&id).map_or(width, |it| it.slots_to_keep(width))

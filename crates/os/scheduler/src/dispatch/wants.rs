@@ -8,6 +8,7 @@ use super::pool::Shortage;
 use super::turns::Queue;
 use crate::tables::{Need, QueueKey, Scheduler, SearchId, Want};
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use tablestack_engine::System;
 use tablestack_protocol::resources::Needs;
 
@@ -49,7 +50,25 @@ impl Scheduler {
         wants.extend(self.wants_of_needs(system, shortage));
         wants.extend(shortage.searches.iter().filter_map(|search| self.want_of_search(system, search)));
         wants.extend(self.want_of_overdue(system, shortage));
+        if system.format().has::<15>() && !self.sharing.standings.allowances.is_empty() {
+            wants.extend(self.wants_of_allowances(system, shortage));
+        }
         wants
+    }
+
+    /// A team with a ceiling cannot take its share wherever a slot comes free, so [the slots come here](super::urgent).
+    fn wants_of_allowances(&self, system: &System, shortage: &Shortage) -> Vec<Want> {
+        let mut wants = BTreeMap::new();
+        for queue in shortage.queues.iter().filter(|queue| queue.width() == 1 && !queue.has_needs()) {
+            let part = self.parts.get(&queue.job).filter(|part| part.steering.terms.max_slots.is_some());
+            let Some(part) = part else { continue };
+            wants.entry(&part.steering.team).or_insert_with(|| {
+                let slots = self.room_of_team(part).min(part.queued() as u64);
+                let want = self.want(system, 1, slots, queue.priority());
+                Want { standing: self.standing_of(queue.job), is_for_allowance: true, ..want }
+            });
+        }
+        wants.into_values().filter(|want| want.slots > 0 && want.standing.is_some()).collect()
     }
 
     /// A want for each queue whose tasks have [needs](super::needs). If there are too many, half of the wants are for the
@@ -105,6 +124,7 @@ impl Scheduler {
             waited: 0,
             is_patient: false,
             standing: None,
+            is_for_allowance: false,
         })
     }
 
@@ -211,6 +231,7 @@ impl Scheduler {
             waited: 0,
             is_patient: false,
             standing: None,
+            is_for_allowance: false,
         }
     }
 }

@@ -39,6 +39,9 @@ pub struct Want {
     /// The least served of the jobs that it is for, if that has rivals.
     #[serde(with = "Since::<14>")]
     pub(crate) standing: Option<Box<JobStanding>>,
+    /// Whether it is for what is left of a team's allowance. It is asked for beside the partition's other wants.
+    #[serde(with = "Since::<15>")]
+    pub(crate) is_for_allowance: bool,
 }
 
 impl Want {

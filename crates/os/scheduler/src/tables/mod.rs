@@ -81,7 +81,7 @@ pub use scheduler::{Scheduler, Until};
 pub use sections::Sections;
 pub(crate) use session::Stopped;
 pub use session::{Finished, Lease, Session};
-pub(crate) use sharing::JobStanding;
+pub(crate) use sharing::{JobStanding, Stall};
 pub use staged::Staged;
 pub use task::{Fate, History, Pending, Task};
 pub use task_rows::TaskRows;

@@ -1,6 +1,7 @@
 //! How the partition's jobs stand in the whole cluster, as the map partition has said.
 
 use super::part::Part;
+use super::queue::Footprint;
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -26,6 +27,22 @@ pub(crate) struct Sharing {
     pub has_named_jobs: bool,
     /// The busy slots of each job at each tick since, added up.
     pub slot_ticks: BTreeMap<JobId, u64>,
+    /// For each team with a ceiling, and each footprint that may fit no worker: how long its tasks have left their allowance unused.
+    #[since(15)]
+    pub stalls: BTreeMap<(Name, Footprint), Stall>,
+    /// What the teams with ceilings held or asked for in the latest report, but for tasks that have found no worker.
+    #[since(15)]
+    pub usable_slots: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Stall {
+    /// A checksum of the first tasks, which changes when one starts.
+    pub heads: u32,
+    /// At how many reports since then the team has had room for one.
+    pub reports: u32,
+    /// The tick until which they ask only for what nobody else wants.
+    pub rests_until: Option<u64>,
 }
 
 /// A job, and how far its team, its owner and the job itself are ahead of their rivals.
@@ -58,6 +75,10 @@ impl Sharing {
 }
 
 impl JobStanding {
+    pub fn has_team_behind(&self, other: &JobStanding) -> bool {
+        self.team != other.team && JobStanding::compare(Some(self), Some(other)).is_lt()
+    }
+
     /// `Less` means that the first job is clearly behind the second. Jobs of two teams stand as their teams do, and so on.
     pub fn compare(first: Option<&JobStanding>, second: Option<&JobStanding>) -> Ordering {
         let Some((first, second)) = first.zip(second) else { return Ordering::Equal };

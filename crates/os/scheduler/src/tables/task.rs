@@ -90,6 +90,9 @@ pub struct Pending {
     /// Whether its `ready_at` is when it was saved or retried, and not when a prerequisite was done.
     #[serde(with = "Since::<15>")]
     pub is_unprompted: bool,
+    /// The priority that it was submitted with, once its job's steering has given it another.
+    #[serde(with = "Since::<15>")]
+    pub asked_priority: Option<i8>,
     /// The fields that few tasks need: those for steps, failures and withdrawal.
     #[column(flatten)]
     pub history: Option<Box<History>>,
@@ -322,17 +325,25 @@ impl Task {
         }
     }
 
-    /// A task that is done has none.
-    /// Gives it the priority that its job's steering says. It must be in no queue or search.
+    /// The priority that its job's steering says, unless it has that.
+    pub(crate) fn new_priority(&self, steering: &Steering) -> Option<i8> {
+        let Pending { asked_priority, spec, .. } = self.pending()?;
+        Some(steering.priority_for(asked_priority.unwrap_or(spec.priority))).filter(|&it| it != spec.priority)
+    }
+
+    /// Gives it that priority. It must be in no queue or search.
     pub(crate) fn follow(&mut self, steering: &Steering) {
-        let priority = steering.priority_for(self.priority());
-        if priority != self.priority()
+        if let Some(priority) = self.new_priority(steering)
             && let Some(pending) = self.pending_mut()
         {
+            if Format::in_force().has::<15>() {
+                pending.asked_priority.get_or_insert(pending.spec.priority);
+            }
             pending.spec.priority = priority;
         }
     }
 
+    /// A task that is done has none.
     pub fn needs(&self) -> &Needs {
         self.pending().map_or(Needs::NONE, |pending| &pending.spec.needs)
     }

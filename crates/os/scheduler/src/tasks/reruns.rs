@@ -12,13 +12,13 @@
 //! A task that is left in a reserve is *stranded*. That costs it nothing, but it is not reserved again. So if it did start,
 //! and killed its worker, the next such death is counted. And a wide task cannot be passed from reserve to reserve.
 
-use crate::tables::{AttemptOutcome, Need, PartMut, Until};
+use crate::tables::{AttemptOutcome, Need, Part, PartMut, Until};
 use smol_str::format_smolstr;
 use tablestack_engine::{System, Txn};
 use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::limits::{MAX_LOSSES, OUTAGES_IN_A_LOSS, POISON_LOSSES, abridge};
 use tablestack_protocol::tasks::{TaskState, Terms};
-use tablestack_protocol::{Name, TaskNumber, Time};
+use tablestack_protocol::{Format, Name, TaskNumber, Time};
 
 /// Poison tasks wait up to this many ticks before they run again, so that two seldom run together.
 const POISON_DELAY_TICKS: u64 = 20;
@@ -161,6 +161,10 @@ impl PartMut<'_> {
 
     /// Puts a ready task of an open job into its queue, or into a search if it must avoid some nodes.
     pub(crate) fn requeue(&mut self, number: TaskNumber) {
+        if Format::in_force().has::<15>() {
+            let part: &mut Part = self;
+            part.tasks.edit(number).follow(&part.steering);
+        }
         match self.tasks.get(number).and_then(Need::of) {
             Some(need) => self.referrals.add_task(need, self.job, number),
             None => self.enqueue(number),

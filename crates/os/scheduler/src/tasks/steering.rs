@@ -85,11 +85,8 @@ impl PartMut<'_> {
     /// Gives some tasks their new priority. A task that has a lease gets it if it is queued again.
     fn rank_some(&mut self, txn: &mut Txn, from: TaskNumber) {
         let steering = self.steering.clone();
-        let (stale, next) = self.some_tasks(txn, from, |task| {
-            task.pending().is_some()
-                && !task.is_leased()
-                && steering.priority_for(task.priority()) != task.priority()
-        });
+        let (stale, next) =
+            self.some_tasks(txn, from, |task| !task.is_leased() && task.new_priority(&steering).is_some());
         for number in stale {
             let was_in_line = self.leave_line(number);
             self.tasks.edit(number).follow(&steering);
