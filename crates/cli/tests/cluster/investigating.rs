@@ -305,6 +305,51 @@ fn lineage_passes_through_links_on_a_shared_disk() {
 }
 
 #[test]
+fn a_urls_descendants_include_its_readers_in_the_job_that_wrote_it() {
+    let shared = tempfile::tempdir().unwrap();
+    let outside = format!("file://{}", shared.path().display());
+    let cluster = Cluster::start(&["--partitions=2", "--workers=1", "--outside", &outside]);
+    let (folder, url) = (format!("{outside}/aligned"), format!("{outside}/aligned/a"));
+    let read = |id: &str, after: &[String], name: &str| {
+        script(
+            id,
+            after,
+            "cp in out",
+            json!({"in": format!("{folder}/{name}")}),
+            json!({"out": format!("/{id}")}),
+        )
+    };
+    for job in ["first", "second"] {
+        let align = script(
+            "align",
+            &[],
+            &format!("mkdir d; echo {job} | tee d/a > d/b"),
+            json!({}),
+            json!({"d/": folder}),
+        );
+        let after = ["align".to_owned()];
+        cluster
+            .with_job(
+                "run",
+                job,
+                [align, read(job, &after, "a"), read(&format!("beside-{job}"), &after, "b")],
+            )
+            .ok();
+    }
+    cluster.with_job("run", "third", [read("later", &[], "a")]).ok();
+    let written = |origin: &str| {
+        let rows = lineage(&cluster, &[origin, "--downstream"]);
+        Vec::from_iter(rows.iter().filter_map(|row| Some(row.split_once(" wrote ")?.1.to_owned())))
+    };
+    assert_eq!(written(&url), ["/first", "/second", "/later"]);
+    let versions =
+        format!("select version from lineage where path = '{url}' and access = 'wrote' order by job");
+    let versions = texts(&query(&cluster, &versions), "version");
+    assert_eq!(written(&versions[0]), ["/first"]);
+    assert_eq!(written(&versions[1]), ["/second", "/later"]);
+}
+
+#[test]
 fn lineage_passes_an_outside_file_whose_mode_has_changed_and_tells_of_one_that_was_edited() {
     let shared = tempfile::tempdir().unwrap();
     let (file, outside) = (shared.path().join("bam"), format!("file://{}", shared.path().display()));

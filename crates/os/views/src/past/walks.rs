@@ -7,6 +7,7 @@ use crate::files::namespace;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tablestack_lineage::{Access, Record, Version};
+use tablestack_protocol::outside::Url;
 use tablestack_protocol::{Inode, Name, PartitionId, Time};
 use tablestack_sql::view::{Viewer, Wanted};
 use tablestack_sql::{Error, Result, view};
@@ -102,9 +103,12 @@ async fn walk(wanted: &Wanted, wrote: bool) -> Result<Vec<Row>> {
         return Err(wanted.refuse(bar).await);
     }
     let mut level = versions_of(wanted, &origin).await?;
+    let copies = if wrote { BTreeSet::new() } else { copies_of(wanted, &origin, &level).await? };
+    let has_copies = !copies.is_empty();
+    level.extend(copies);
     let (reached, visited, rows, dead_ends) =
         (level.clone(), Default::default(), Vec::new(), Default::default());
-    let mut walk = Walk { wanted, viewer, origin, wrote, reached, visited, rows, dead_ends };
+    let mut walk = Walk { wanted, viewer, origin, wrote, has_copies, reached, visited, rows, dead_ends };
     for depth in 1..=*wanted.keys.range("depth").end() {
         if level.is_empty() {
             break;
@@ -119,6 +123,8 @@ struct Walk<'a> {
     viewer: Option<Viewer>,
     origin: Name,
     wrote: bool,
+    /// Whether the first level has the [copies](copies_of) of a URL.
+    has_copies: bool,
     reached: BTreeSet<Version>,
     visited: BTreeSet<Inode>,
     rows: Vec<Row>,
@@ -141,6 +147,12 @@ impl Walk<'_> {
             };
             self.dead_ends.extend(unwritten.into_iter().map(gap));
         } else {
+            if depth == 1 && self.has_copies {
+                // The exports have read the copies too, but they made the URL, and do not come from it.
+                found.retain(|(.., accesses)| {
+                    !accesses.iter().any(|it| it.wrote && it.version.url().is_some())
+                });
+            }
             let mut changed = changed_versions(wanted, &level).await?;
             changed.retain(|version, earlier| level.contains(earlier) && !self.reached.contains(version));
             let changed = BTreeSet::from_iter(changed.into_keys());
@@ -248,6 +260,33 @@ async fn changed_versions(wanted: &Wanted, of: &BTreeSet<Version>) -> Result<BTr
     let mut changed = BTreeMap::new();
     changed.extend(reads.into_iter().filter(|(version, _)| !written.contains(version)).filter_map(earlier));
     Ok(changed.into_iter().filter_map(|(version, earlier)| Some((version, earlier?))).collect())
+}
+
+/// The tasks of a job that writes a URL read its copy in the cluster, which has a version of its own.
+async fn copies_of(wanted: &Wanted, origin: &str, versions: &BTreeSet<Version>) -> Result<BTreeSet<Version>> {
+    let named = versions.first().filter(|_| Url::is_meant(origin)).and_then(Version::url);
+    let is_one_version = named.is_some_and(|url| url != origin);
+    let Ok(url) = Url::try_from(named.unwrap_or(origin).to_owned()) else { return Ok(BTreeSet::new()) };
+    let (copy, exports) = (url.copy(), touching(wanted, versions, true).await?);
+    let mut copies = BTreeSet::new();
+    for (.., accesses) in &exports {
+        let read = |is_it: &(dyn Fn(&str) -> bool + Sync)| {
+            let found = accesses.iter().filter(|it| !it.wrote && is_it(&it.path));
+            Some(Vec::from_iter(found.map(|it| it.version.clone()))).filter(|found| !found.is_empty())
+        };
+        // Through a link, the copy has the URL's other name.
+        let is_namesake = |path: &str| path.rsplit('/').next() == copy.as_str().rsplit('/').next();
+        let found =
+            read(&|path| path == copy.as_str()).or_else(|| read(&is_namesake)).or_else(|| read(&|_| true));
+        copies.extend(found.into_iter().flatten());
+    }
+    // A copy may never have been exported, and an export's record may have expired.
+    if !is_one_version && (!exports.is_empty() || namespace::look_up(wanted, copy.as_str()).await?.is_some())
+    {
+        let recorded = wanted.snapshot.ask_work_partitions(VersionsAt(copy.as_str().into())).await?;
+        copies.extend(recorded.into_iter().flat_map(|(_, versions)| versions));
+    }
+    Ok(copies)
 }
 
 async fn versions_of(wanted: &Wanted, origin: &str) -> Result<BTreeSet<Version>> {
