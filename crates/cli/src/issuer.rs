@@ -81,6 +81,11 @@ impl Issuer {
     }
 }
 
+/// Whether `up` or `init` made this folder. The authority itself may have been put in a safe place since.
+pub fn is_clusters_folder(folder: &Path) -> bool {
+    [AUTHORITY_FILE, ISSUED_FILE].iter().any(|file| folder.join(file).exists())
+}
+
 /// Has `write` make or replace a credential's file, or the file that it links to.
 pub fn save(
     folder: &Path,

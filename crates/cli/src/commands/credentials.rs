@@ -12,6 +12,8 @@ use std::path::{Path, PathBuf};
 use tablestack_net::{Access, Connector, Credential, Role};
 use tablestack_protocol::admin::Revoke;
 use tablestack_protocol::cluster::{ClusterMap, GetMap};
+use tablestack_protocol::limits::MAX_REVOKED;
+use tablestack_protocol::roles::Right;
 use tablestack_protocol::steering::{JoinTeam, SteeringMisuse};
 use tablestack_protocol::{Name, PartitionId};
 
@@ -52,18 +54,22 @@ enum Verb {
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    let is_named = args.dir.is_some();
     let folder = args.dir.map_or_else(|| global.folder(), Ok)?;
     let global = &global.or_cluster_in(&folder);
     require_one_cluster(&folder, global)?;
     match args.verb {
         Verb::Issue { role, name, team } => issue(&folder, role, &name, team, global),
         Verb::List => block_on(list(&folder, global)),
-        Verb::Revoke { credential } => block_on(revoke(&folder, find(&folder, &credential)?, global)),
+        Verb::Revoke { credential } => {
+            let has_list = is_named || issuer::is_clusters_folder(&folder);
+            block_on(revoke(&folder, has_list, find(&folder, &credential)?, global))
+        }
     }
 }
 
 /// Names are looked up in the folder, and the rest is done through the access file, which may come from the environment.
-fn require_one_cluster(folder: &Path, global: &Global) -> anyhow::Result<()> {
+pub fn require_one_cluster(folder: &Path, global: &Global) -> anyhow::Result<()> {
     let Ok(access) = global.access() else { return Ok(()) };
     let named = Issuer::load(folder).map(|issuer| issuer.authority.cluster().to_owned());
     let named = named.or_else(|_| Access::load(&folder.join(ACCESS_FILE)).map(|access| access.cluster));
@@ -154,7 +160,13 @@ fn find(folder: &Path, name: &str) -> anyhow::Result<Credential> {
     })
 }
 
-async fn revoke(folder: &Path, credential: Credential, global: &Global) -> anyhow::Result<()> {
+/// `has_list` says that the folder is the cluster's, in which a restore looks for revocations.
+async fn revoke(
+    folder: &Path,
+    has_list: bool,
+    credential: Credential,
+    global: &Global,
+) -> anyhow::Result<()> {
     let (access, client) = (global.access()?, global.client().await?);
     if access.credential()? == credential {
         return Err(
@@ -165,14 +177,25 @@ async fn revoke(folder: &Path, credential: Credential, global: &Global) -> anyho
     if credential.role == Role::Store {
         require_unused(credential, &Connector::new(&access)?, &map).await?;
     }
+    // The list comes first, since the call can take effect though this command is killed or gives up.
+    let will_be_taken = access.credential()?.role.may(Right::Administer) && map.revoked.len() < MAX_REVOKED;
+    let list = || revoked::add(folder, &access.cluster, credential);
+    let listed = will_be_taken.then(list);
     client.call(PartitionId::MAP, Revoke(credential)).await?;
-    if let Err(error) = revoked::add(folder, &access.cluster, credential) {
-        tracing::warn!("{error:#}; if you restore a backup from before now, revoke it again");
-    }
+    let listed = listed.unwrap_or_else(list);
     let mut unaware = unaware_stores(&client, &map, |it| it.revoked.contains(&credential)).await;
     unaware.extend(silent_holders(&client).await?);
     if !unaware.is_empty() {
         tracing::warn!("{} will refuse it only once back in touch with the others", unaware.join(", "));
+    }
+    let lack = listed.err().map(|error| format!("{error:#}"));
+    if let Some(why) =
+        lack.or((!has_list).then(|| format!("{} is not the cluster's folder", folder.display())))
+    {
+        return Err(Exit::Failed.because(format!(
+            "{credential} is revoked, but a restore of an earlier backup would let it in again ({why}); repeat this \
+             command with --dir and the folder that `up` or `init` made"
+        )));
     }
     match global.json {
         true => output::json(&json!({ "id": credential.to_string(), "unaware": unaware })),

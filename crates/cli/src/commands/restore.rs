@@ -1,14 +1,18 @@
 //! `tablestack restore`
 
 use super::backup::{Bar, on_cluster, report};
+use super::credentials::require_one_cluster;
 use crate::bucket_backups::Staging;
+use crate::issuer::is_clusters_folder;
 use crate::remote::{Remote, url_of};
 use crate::survey::{Health, Survey, roll_call};
-use crate::{Global, block_on, output, revoked};
+use crate::{Exit, Global, block_on, output, revoked};
 use anyhow::Context;
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 use tablestack_backup::{Error, Restored};
+use tablestack_net::Credential;
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::admin::SetReplicas;
 use tablestack_protocol::cluster::GetMap;
@@ -23,6 +27,9 @@ pub struct Args {
     /// Only read the backup against its checksums. This needs no cluster
     #[arg(long)]
     pub check: bool,
+    /// The cluster's folder, whose list `revoked` has the revocations since the backup [default: that of the access file]
+    #[arg(long = "dir", value_name = "FOLDER")]
+    pub cluster_folder: Option<PathBuf>,
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
@@ -44,7 +51,7 @@ fn from_folder(args: Args, global: &Global) -> anyhow::Result<()> {
         return report(global, "Found no damage in", &contents, None);
     }
     let access = global.access()?;
-    let revoked = revoked::read(&global.folder()?, &access.cluster)?;
+    let revoked = revocations(&args, global, &access.cluster)?;
     let restored @ Restored { contents, .. } =
         on_cluster(global, |cluster, bar| tablestack_backup::restore(cluster, &args.dir, &revoked, bar))?;
     block_on(keep_numbers(global, restored))
@@ -62,6 +69,26 @@ fn from_folder(args: Args, global: &Global) -> anyhow::Result<()> {
         block_on(async { Ok(timeout(global.timeout, settle).await.ok()) })?;
     }
     report(global, "Restored", &contents, None)
+}
+
+/// Those since the backup may be known only to the cluster's folder, so its credentials are not restored without that.
+fn revocations(args: &Args, global: &Global, cluster: &str) -> anyhow::Result<BTreeSet<Credential>> {
+    let beside = global.folder()?;
+    let mut all = revoked::read(&beside, cluster)?;
+    if let Some(named) = &args.cluster_folder {
+        if !named.is_dir() {
+            return Err(Exit::Usage.because(format!("{} is no folder", named.display())));
+        }
+        require_one_cluster(named, global)?;
+        all.extend(revoked::read(named, cluster)?);
+    } else if !is_clusters_folder(&beside) && !tablestack_backup::has_other_credentials(&args.dir, cluster)? {
+        return Err(Exit::Usage.because(format!(
+            "credentials that were revoked since the backup would be let in again, since {} is not the cluster's \
+             folder; add --dir with the folder that `up` or `init` made, or with one that has a copy of its list `revoked`",
+            beside.display()
+        )));
+    }
+    Ok(all)
 }
 
 /// Raises the numbers of replicas and copies to the backup's, as far as the nodes go.

@@ -1,7 +1,9 @@
 //! A revocation reaches the cluster that was meant, and outlasts a restore.
 
+use crate::driving::Background;
 use crate::harness::*;
-use std::fs;
+use std::fs::{self, File};
+use std::process::Stdio;
 
 const LONE: [&str; 3] = ["--stores=1", "--workers=0", "--partitions=1"];
 
@@ -87,4 +89,62 @@ fn a_store_keeps_its_list_readable_for_every_release_and_starts_with_no_guard_da
         fs::remove_file(cluster.path(file)).unwrap();
     }
     cluster.heal();
+}
+
+#[test]
+fn an_admin_outside_the_clusters_folder_undoes_no_revocation() {
+    let cluster = Cluster::start(&LONE);
+    let alice = cluster.run(&["credentials", "issue", "submitter", "alice", "--json"]).ok().json();
+    cluster.run(&["credentials", "issue", "admin", "bob"]).ok();
+    let (home, bob, backup) = (cluster.path(""), cluster.path("bob/bob.toml"), cluster.path("backup"));
+    fs::create_dir(cluster.path("bob")).unwrap();
+    fs::copy(cluster.path("bob.toml"), &bob).unwrap();
+    cluster.take_backup();
+    let revoke = ["--cluster", &bob, "credentials", "revoke", alice["id"].as_str().unwrap(), "--dir", &home];
+    cluster.run(&revoke[..5]).fails(1, "is revoked, but a restore");
+    assert!(cluster.list_as_alice().stderr.contains("revoked"));
+    fs::remove_file(cluster.path("bob/revoked")).unwrap();
+    cluster.run(&revoke).ok();
+
+    // The store's new machine has only its own file.
+    cluster.down().ok();
+    let (config, data) = (cluster.path("new/store.toml"), cluster.path("new/store"));
+    fs::create_dir(cluster.path("new")).unwrap();
+    fs::copy(cluster.path("store.toml"), &config).unwrap();
+    let store = ["store", "--config", &config, "--node=1", "--data", &data, "--disk-reserve=16M"];
+    cluster.run(&[&store[..], &["--bootstrap"]].concat()).ok();
+    let _store = Background::start(cluster.command(&store).stderr(Stdio::null()));
+    cluster.await_health();
+    let restore = ["--cluster", &bob, "restore", &backup, "--dir", &home];
+    cluster.run(&restore[..4]).fails(2, "is not the cluster's folder");
+    cluster.run(&[&restore[..5], &["/nonexistent"]].concat()).fails(2, "is no folder");
+    cluster.run(&restore).ok();
+    assert!(cluster.list_as_alice().stderr.contains("revoked"));
+
+    let other = Cluster::start(&LONE);
+    fs::copy(other.path("access.toml"), &bob).unwrap();
+    other.run(&restore[..4]).ok();
+}
+
+#[test]
+fn a_revocation_is_listed_before_it_takes_effect() {
+    let cluster = Cluster::start(&LONE);
+    cluster.run(&["credentials", "issue", "submitter", "alice"]).ok();
+    cluster
+        .run(&["credentials", "revoke", "observer", "--cluster", &cluster.path("alice.toml")])
+        .fails(1, "may not change the cluster");
+    assert!(!fs::exists(cluster.path("revoked")).unwrap());
+
+    let folder = File::open(cluster.path("")).unwrap();
+    folder.lock().unwrap();
+    let mut revoke =
+        Background::start(cluster.command(&["credentials", "revoke", "alice"]).stdout(Stdio::null()));
+    eventually("the command waits to write the list", || {
+        let pid = format!(" {} ", revoke.0.id());
+        fs::read_to_string("/proc/locks").unwrap().lines().any(|it| it.contains("->") && it.contains(&pid))
+    });
+    cluster.list_as_alice().ok();
+    folder.unlock().unwrap();
+    assert!(revoke.0.wait().unwrap().success());
+    assert!(cluster.list_as_alice().stderr.contains("revoked"));
 }

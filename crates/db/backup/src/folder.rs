@@ -20,7 +20,7 @@ use std::path::{Path, PathBuf};
 use tablestack_net::private;
 use tablestack_wire::backup::Head;
 use tablestack_wire::cluster::ClusterMap;
-use tablestack_wire::{Format, PartitionId, Time, codec};
+use tablestack_wire::{Format, PartitionId, Since, Time, codec};
 
 pub const MANIFEST: &str = "manifest";
 const PARTITIONS: &str = "partitions";
@@ -31,6 +31,9 @@ const INDEX: &str = "index";
 pub struct Manifest {
     pub map: ClusterMap,
     pub parts: BTreeMap<PartitionId, Part>,
+    /// The cluster's name in its credentials.
+    #[serde(with = "Since::<15>")]
+    pub authority: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]

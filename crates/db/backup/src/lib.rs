@@ -26,5 +26,5 @@ pub use context::{Cluster, Progress};
 pub use error::Error;
 pub use folder::{Contents, MANIFEST, is_backups_file};
 pub use precedent::{Precedent, Replaces};
-pub use restore::{Restored, restore};
+pub use restore::{Restored, has_other_credentials, restore};
 pub use take::{Taken, back_up};

@@ -43,6 +43,11 @@ pub struct Restored {
     pub volume_copies: u16,
 }
 
+/// Whether the backup is known to be of a cluster with other credentials than those of this name.
+pub fn has_other_credentials(path: &Path, cluster: &str) -> Result<bool> {
+    Ok(Folder::for_reading(path)?.manifest()?.authority.is_some_and(|authority| authority != cluster))
+}
+
 /// Returns once the restored cluster serves. It refuses what the backup had revoked, and what is `revoked` besides.
 pub fn restore(
     cluster: &Cluster,

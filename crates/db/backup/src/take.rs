@@ -88,7 +88,7 @@ fn copy_all(
     let finished = in_parallel(copiers.iter_mut().zip(snapshots), PARTITIONS_AT_ONCE, copy)?;
     let (parts, files): (_, Vec<_>) = finished.into_iter().unzip();
 
-    let manifest = Manifest { map, parts };
+    let manifest = Manifest { map, parts, authority: Some(cluster.connector.cluster().into()) };
     // What has been copied stays, for the next try.
     let way = make_way(&manifest.map, manifest.contents().lost_values);
     let keeps_earlier = way.is_err();
