@@ -84,7 +84,7 @@ pub async fn connect(access: &Access, timeout: Duration) -> anyhow::Result<Clien
 }
 
 /// The folder of the default local cluster.
-fn default_folder() -> anyhow::Result<PathBuf> {
+pub fn default_folder() -> anyhow::Result<PathBuf> {
     Ok(data_folder()?.join("local"))
 }
 

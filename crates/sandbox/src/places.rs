@@ -15,6 +15,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 use tablestack_protocol::teams::Realm;
 
+/// Begins the name of a keeper's folder that lies in the scratch folder itself.
+pub const COMMON_PREFIX: &str = "tablestack-task-";
 /// The groups of closed realms lie above those that systemd gives to containers.
 const FIRST_GROUP: u32 = 0x7000_0000;
 const GROUPS: u32 = 0x0ff0_0000;
@@ -92,6 +94,18 @@ impl Share {
         make_own(self.top(), 0o711, None)?;
         make_own(&self.folder, if self.group.is_some() { 0o1770 } else { 0o700 }, self.group)
     }
+}
+
+/// For a keeper of a realm: the folders of the tasks that began before there were realms, and may be any team's.
+/// No name comes twice, so a cover that has fallen off one need not be put back.
+pub fn common_folders(settings: &Settings) -> Vec<PathBuf> {
+    let entries = settings.share.iter().flat_map(|_| fs::read_dir(&settings.scratch)).flatten().flatten();
+    entries.map(|entry| entry.path()).filter(|path| is_common(path)).collect()
+}
+
+pub fn is_common(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(COMMON_PREFIX.as_bytes()))
+        && path.symlink_metadata().is_ok_and(|found| found.is_dir() && found.uid() == geteuid().as_raw())
 }
 
 fn make_own(folder: &Path, mode: u32, group: Option<u32>) -> io::Result<()> {

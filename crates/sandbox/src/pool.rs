@@ -5,7 +5,7 @@ use crate::cache::random_name;
 use crate::covered::{Covered, await_gone};
 use crate::keeper::{cannot, no_folder};
 use crate::memory_files::{Anonymous, Socket};
-use crate::places::{Place, Places};
+use crate::places::{COMMON_PREFIX, Place, Places};
 use crate::printout::{Pipes, Told};
 use crate::reaper::Process;
 use crate::room::{Promise, Room};
@@ -350,7 +350,7 @@ impl Pool {
         let output = output.map(OwnedFd::try_clone).transpose()?.map_or_else(Stdio::null, Stdio::from);
         let home = match &place.share {
             Some(share) => share.folder.join(random_name()?),
-            None => self.settings.scratch.join(format!("tablestack-task-{}", random_name()?)),
+            None => self.settings.scratch.join(format!("{COMMON_PREFIX}{}", random_name()?)),
         };
         let (ours, theirs) = socket_pair()?;
         // A block then goes in one write.

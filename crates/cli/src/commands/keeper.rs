@@ -1,8 +1,9 @@
 //! `tablestack keeper`, which a worker starts to run its programs, and the worker's flags for them.
 
+use crate::global::default_folder;
 use crate::{Exit, Global, OrExit, issuer};
 use std::num::NonZeroU32;
-use std::path::{self, PathBuf};
+use std::path::{self, Path, PathBuf};
 use std::{env, mem, thread};
 use tablestack_sandbox::{Confinement, Keepers, Settings};
 use tablestack_worker::Python;
@@ -90,10 +91,11 @@ impl Programs {
             None if self.trust_programs => Confinement::None,
             None => Confinement::Hiding,
         };
+        let scratch = self.scratch();
         if matches!(confinement, Confinement::Hiding) {
             hidden.extend(access_paths.iter().filter_map(|path| issuer::folder_to_hide(path)));
+            hidden.extend(folder_to_hide_whole(&access_paths, &scratch));
         }
-        let scratch = self.scratch();
         let cgroup = self.cgroup.clone();
         let cache_bytes = self.disk_cache.map(|mib| u64::from(mib) << 20);
         Keepers::new(
@@ -102,4 +104,12 @@ impl Programs {
         )
         .or_exit(Exit::Usage)
     }
+}
+
+/// Only a cover on a whole folder hides a credential that is copied there later. A folder that the user has chosen may hold
+/// what programs need, but the default local cluster's is Tablestack's own.
+fn folder_to_hide_whole(access_paths: &[PathBuf], scratch: &Path) -> Option<PathBuf> {
+    let folder = default_folder().ok()?.canonicalize().ok()?;
+    let holds = |path: &Path| path.canonicalize().is_ok_and(|real| real.starts_with(&folder));
+    (access_paths.iter().any(|path| holds(path)) && !holds(scratch)).then_some(folder)
 }

@@ -2,7 +2,7 @@
 
 use super::cannot;
 use crate::Settings;
-use crate::places::Share;
+use crate::places::{Share, common_folders};
 use crate::secrets::{Mounts, changed_beside, credentials_beside, secrets};
 use nix::errno::Errno;
 use nix::mount::{MsFlags, mount};
@@ -86,8 +86,9 @@ fn become_user(name: &str, group: Option<u32>) -> io::Result<()> {
 /// Enters new user and mount namespaces, and mounts a cover over each secret. No process may look into one that is
 /// outside its user namespace, so `/proc` shows neither a way round the covers nor the worker's memory.
 pub fn hide(settings: &Settings) -> io::Result<Covers> {
-    let mounts = Mounts::watch()?;
+    let (mounts, common) = (Mounts::watch()?, common_folders(settings));
     enter_namespaces()?;
+    common.iter().try_for_each(|folder| cover(folder).map(drop))?;
     // Folders come first, since a link into one leads elsewhere once that is covered.
     let (folders, files): (Vec<_>, Vec<_>) =
         secrets(settings).into_iter().partition(|secret| secret.is_dir());

@@ -4,6 +4,7 @@
 //! above the secrets, except those that lead to one. A file that is made in such a folder later cannot be read.
 
 use crate::Settings;
+use crate::places::is_common;
 use crate::secrets::{Above, holds_key, secrets};
 use landlock::{AccessFs, PathBeneath, Ruleset, RulesetAttr, RulesetCreatedAttr, RulesetStatus, Scope};
 use nix::libc::{O_NOFOLLOW, O_PATH};
@@ -35,6 +36,9 @@ pub fn fence_off(settings: &Settings) -> io::Result<Above> {
                 continue;
             };
             let found = entry.metadata()?;
+            if settings.share.is_some() && is_common(&path) {
+                continue;
+            }
             // A program can rename a credential within its folder.
             let is_renamed_credential = beside.contains(folder)
                 && found.is_file()

@@ -80,6 +80,27 @@ fn a_credential_that_is_issued_while_a_program_runs_is_hidden_from_it() {
 }
 
 #[test]
+fn a_copy_in_the_default_clusters_folder_is_hidden_from_a_running_program() {
+    if !has_namespaces() {
+        return report_untested("user namespaces");
+    }
+    let (cluster, data) = (Cluster::start(&["--workers=0"]), tempfile::tempdir().unwrap());
+    fs::create_dir(data.path().join("tablestack")).unwrap();
+    symlink(cluster.path(""), data.path().join("tablestack/local")).unwrap();
+    let _worker = Background::start(cluster.command(&["worker"]).env("XDG_DATA_HOME", data.path()));
+    let note = data.path().join("note");
+    let env = json!({"ACCESS": cluster.path("access.toml"), "NOTE": note});
+    let text = format!(r#"touch "$NOTE"; until [ -e "$NOTE.go" ]; do sleep 0.05; done; {THIEF}"#);
+    cluster.with_job("submit", "early", [script("thief", &text, json!({"env": env}))]).ok();
+    eventually("the program runs", || note.exists());
+    fs::copy(cluster.path("access.toml"), cluster.path("copy.toml")).unwrap();
+    fs::write(note.with_extension("go"), "").unwrap();
+    cluster.run(&["job", "wait", "early"]).ok();
+    assert_eq!(log(&cluster, "early", "thief")["stdout"], "end\n");
+    assert_nothing_is_stolen(&cluster, "late");
+}
+
+#[test]
 fn the_access_files_stay_hidden_from_a_running_program_when_stores_are_added_and_removed() {
     if !has_namespaces() {
         return report_untested("user namespaces");

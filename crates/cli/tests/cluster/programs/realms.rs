@@ -1,6 +1,6 @@
 //! Teams stay apart on a worker while directories are closed, and while its scratch folder is cleaned.
 
-use super::credentials::can_confine;
+use super::credentials::{can_confine, start_confined_worker};
 use super::{log, script};
 use crate::driving::Background;
 use crate::harness::{Cluster, eventually, report_untested};
@@ -17,10 +17,14 @@ struct Lab {
 
 impl Lab {
     fn start() -> Lab {
+        Lab::with_worker(Cluster::start_worker)
+    }
+
+    fn with_worker(start: fn(&Cluster, &[&str]) -> Background) -> Lab {
         let cluster = Cluster::with_teams(&["--workers=0", "--partitions=1"]);
         cluster.put("/vision/large", &b"hush\n".repeat(1 << 20));
         ["scratch", "notes"].iter().for_each(|it| fs::create_dir(cluster.path(it)).unwrap());
-        Lab { _worker: cluster.start_worker(&["--slots=3", "--scratch", &cluster.path("scratch")]), cluster }
+        Lab { _worker: start(&cluster, &["--slots=3", "--scratch", &cluster.path("scratch")]), cluster }
     }
 
     fn submit(&self, who: &str, job: &str, text: &str, inputs: Value) {
@@ -82,4 +86,25 @@ fn a_cleaning_of_the_scratch_folder_uncovers_no_team() {
     lab.printed_by("search");
     assert_eq!(fs::read_to_string(lab.cluster.path("notes/seen")).unwrap(), "");
     lab.cluster.run(&["job", "cancel", "own"]).ok();
+}
+
+#[test]
+fn a_task_that_began_before_the_clusters_first_directory_is_hidden_from_later_ones() {
+    if !can_confine() {
+        return report_untested("user namespaces and Landlock");
+    }
+    for lab in [Lab::start(), Lab::with_worker(|cluster, flags| start_confined_worker(cluster, "", flags))] {
+        let work =
+            "head -1 in > own; touch $NOTES/began; until [ -e $NOTES/go ]; do sleep 0.05; done; cat own";
+        lab.submit("ann", "running", work, json!({"in": "/vision/large"}));
+        lab.await_note("began");
+        lab.cluster.close("vision");
+        for who in ["bob", "cy"] {
+            lab.submit(who, who, &format!("{SEARCH}; echo end"), json!({}));
+            assert_eq!(lab.printed_by(who), "end\n");
+        }
+        fs::write(lab.cluster.path("notes/go"), "").unwrap();
+        assert_eq!(lab.printed_by("running"), "hush\n");
+        assert_eq!(lab.cluster.session().query("select max(attempts) from tasks"), "1");
+    }
 }
