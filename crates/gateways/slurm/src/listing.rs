@@ -27,6 +27,8 @@ const CROWDED: &str = "53300";
 pub struct Job {
     pub queue: String,
     pub record: Record,
+    /// The record's user, with the job's credential if that name may be somebody else's.
+    pub shown_user: String,
     pub status: Status,
     /// Why it waits, or why it failed.
     pub reason: String,
@@ -141,6 +143,7 @@ pub async fn list(cluster: &impl Cluster, filter: &Filter) -> Result<Vec<Job>> {
         let (own, others): (Vec<_>, Vec<_>) =
             rows.iter().filter_map(Queue::of_row).partition(|queue| queue.owner == credential);
         let mut jobs = read_queues(session, &others, filter).await?;
+        mark_contested(&mut jobs, &own, &others);
         // Another submitter can write any record into a queue of his own, but it must not pass for one of the caller's.
         let could_pass = jobs.iter().filter(|job| !filter.ids.is_empty() || job.record.user == me);
         if let Some(lowest_number) = could_pass.map(|job| job.record.id.0.min(job.record.number)).min() {
@@ -155,6 +158,20 @@ pub async fn list(cluster: &impl Cluster, filter: &Filter) -> Result<Vec<Job>> {
     .await?;
     jobs.sort_by_key(|job| job.record.id);
     Ok(jobs)
+}
+
+/// Nothing proves a login name. So where two credentials have used one, the others' jobs say whose they are.
+fn mark_contested(jobs: &mut [Job], own: &[Queue], others: &[Queue]) {
+    let owners: HashMap<_, _> = others.iter().map(|queue| (&queue.name, &queue.owner)).collect();
+    let mut is_contested = HashMap::new();
+    for job in jobs {
+        let (user, Some(&owner)) = (&job.record.user, owners.get(&job.queue)) else { continue };
+        let has_rival = || own.iter().chain(others).any(|it| it.owner != *owner && it.is_of(user));
+        if *is_contested.entry((user.clone(), owner)).or_insert_with(has_rival) {
+            // The mark comes first, since a column may be cut short.
+            job.shown_user = format!("?{user}@{owner}");
+        }
+    }
 }
 
 struct Queue {
@@ -172,7 +189,8 @@ impl Queue {
     }
 
     fn is_of(&self, user: &str) -> bool {
-        self.name.starts_with(&queue_prefix(user))
+        let rest = self.name.strip_prefix(&queue_prefix(user));
+        rest.is_some_and(|rest| rest.split_once('.').is_some_and(|(owner, _)| owner == self.owner))
     }
 }
 
@@ -258,6 +276,7 @@ fn read(queue: &Queue, row: &Row) -> Option<Job> {
     let node = started.map_or(String::new(), |_| text(row, 3).split('/').next().unwrap_or_default().into());
     Some(Job {
         queue: queue.name.clone(),
+        shown_user: record.user.clone(),
         reason: reason.into(),
         is_reserved: state == "reserved",
         node,

@@ -58,3 +58,16 @@ fn a_forged_record_does_not_pass_for_the_callers_job() {
     slurm.await_states("1|RUNNING; 2|COMPLETED");
     assert_eq!(slurm.says("sacct -nP -j 1 -o state; squeue -h --me -t CD"), "RUNNING");
 }
+
+#[test]
+fn a_job_under_anothers_name_says_whose_credential_it_has() {
+    let slurm = with_bob();
+    slurm.says(&format!("sbatch -QW --wrap true; {AS_BOB} USER=ann.b sbatch -QW --wrap true"));
+    let users = "sacct -nPXa -o jobid,user";
+    assert_eq!(slurm.says(users), "1|ann; 2|ann.b");
+    slurm.says(&format!("{AS_BOB} sbatch -QW --wrap true"));
+    let [ann, bob] = ["access.toml", "bob.toml"].map(|it| slurm.0.access(it).credential().unwrap());
+    assert_eq!(slurm.says(users), format!("1|ann; 2|ann.b; 3|?ann@{bob}"));
+    assert_eq!(slurm.says(&format!("{AS_BOB} {users}")), format!("1|?ann@{ann}; 2|ann.b; 3|ann"));
+    assert_eq!(slurm.says("squeue -h --me -t all -o %i"), "1; 3");
+}

@@ -24,7 +24,7 @@ const fn named(names: &'static str, value: fn(&Job) -> String) -> Field<Job> {
 /// These are the same in all reports.
 const COMMON: [Field<Job>; 20] = [
     both("JobName Name", 'j', "NAME", |job| job.record.name.clone()),
-    both("User UserName", 'u', "USER", |job| job.record.user.clone()),
+    both("User UserName", 'u', "USER", |job| job.shown_user.clone()),
     both("Partition", 'P', "PARTITION", |job| job.record.partition.clone()),
     both("Account", 'a', "ACCOUNT", |job| job.record.account.clone()),
     both("Comment", 'k', "COMMENT", |job| job.record.comment.clone()),
