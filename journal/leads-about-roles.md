@@ -1,6 +1,6 @@
 # Leads about roles and Slurm that got no fix
 
-A model judged these by reading the code. It built none of the options.
+A model judged these by reading the code. It built none of the options. Those about who may get in [have since been tried](leads-settled.md#who-may-get-in).
 
 **Two are rights that a role has on purpose**, and have left [the list](open-leads.md).
 

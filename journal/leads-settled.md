@@ -22,6 +22,23 @@ A lead could also be closed because it lies outside [what the promises assume](.
 | `rescued-directory-is-open` | A team's directory that an unsafe recovery rescues is open to all | Such a name was open. [Fixed](team-directories.md#three-later-leads) |
 | `closed-team-shows-more-than-listed` | Others see a team's task ids, and keep their locks | The ids showed, which is [fixed](team-directories.md#three-later-leads). A local disk keeps the lock too |
 
+## Who may get in
+
+A model tried each on a local cluster, through the commands.
+
+| lead | what might have happened | how it ended |
+| --- | --- | --- |
+| `revoked-store-fools-clients` | A revoked store's file poses as a store | It did, at the stopped cluster's address: a file from before the revocation listed its root, and a later one refused it. [The manual](../docs/security.md#threats) says so, and says to issue new files |
+| `cut-off-store-admits-revoked-credential` | A store that is cut off lets a revoked credential in | It did, and she could change nothing: `roles::revoking::a_revoked_admin_cannot_make_a_store_a_cluster_of_its_own`. `revoke` names such stores, as the manual says |
+| `machine-rollback-undoes-revocation` | Older images of whole machines undo a revocation | It did, with the only store's folder and list put back. `status` in the cluster's folder named the credential, and `revoke` shut it out again. Outside the assumptions: all disks are old |
+| `old-linux-lets-programs-signal` | A program signals the stores | With Landlock denied to the worker, a program's `kill -0` reached a store of the same user. The manual says to use `--run-as` for programs that you do not trust, and now names this case |
+| `sql-url-shows-password` | The URL's password shows among the processes | It did. The manual says so, and `sql --psql` shows none |
+| `unread-answers-exhaust-a-store` | Unread answers exhaust a store's memory | Twenty readers with a worker's file, stopped in a file of 100 MB, took the store from 149 to 152 MB. No hostile client was tried. The manual says that such a file can do this |
+| `trickler-starves-shared-credential` | Slow uploads hold up others with that credential | Beside 16 uploads through links of 32 kB/s, one of 32 MB took 0.5 s, and 0.4 s alone. Frames of over 4 MiB were not tried. The manual says that people who share a credential share its bounds |
+| `old-jobs-have-weak-owners` | A job of format 11 is `last` for everybody with its credential | It was, under another `USER`, and not for another credential. That gives no right which the credential lacked. The manual now says so |
+| `slurm-variables-stay-on-stores` | A failed Slurm job's script and variables can be read | Neither an observer nor another submitter found them in 38 views and tables of jobs, tasks and events. They stay for a retry, and [the manual](../docs/slurm.md#cleaning-up) says how to free them |
+| `teams-tasks-show-in-three-cases` | A program reads a team's running tasks | With two scratch folders it did, and [the manual](../docs/teams.md#a-teams-directory) demands one. It also lists what Landlock leaves, which was not tried. The third case is [a known issue](bugs/open/program-from-before-any-directory-reads-teams.md) |
+
 ## Tasks and `--reuse`
 
 | lead | what might have happened | how it ended |

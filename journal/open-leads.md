@@ -27,21 +27,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 
 ## Somebody may get in
 
-| lead | what may happen |
-| --- | --- |
-| `revoked-store-fools-clients` | A revoked store's file can pose as a store to [clients whose files are older than the revocation](bugs/revoked-store-fools-clients.md). |
-| `cut-off-store-admits-revoked-credential` | A store that is cut off lets a revoked credential in until it hears. |
-| `machine-rollback-undoes-revocation` | If whole machines go back to older images, no store knows of later revocations. |
-| `old-linux-lets-programs-signal` | Without Landlock of Linux 6.12, or `--run-as`, a program [can signal its worker and the stores](bugs/program-can-signal-the-stores.md). |
-| `sql-url-shows-password` | `psql "$(tablestack sql --url)"` shows the password in the list of processes. |
-| `unread-answers-exhaust-a-store` | A worker's or admin's credential can exhaust a store's memory with answers that it does not read. |
-| `trickler-starves-shared-credential` | One user of a shared credential can hold up the large frames of the others. |
-| `old-jobs-have-weak-owners` | A job of format 11 counts as `last` for everybody with its credential. |
-| `slurm-variables-stay-on-stores` | The scripts and variables of failed Slurm jobs stay on the stores until their queue is removed. |
-| `slurm-user-name-is-believed` | A submitter can list his own Slurm jobs under any user name. |
-| `teams-tasks-show-in-three-cases` | A program can read a team's running tasks if it began before the first team directory, or if one machine's workers have different `--scratch` folders. Under Landlock it can [list them and write there](realms-on-workers.md). |
-| `cleaned-scratch-shows-briefly` | After the scratch folder is cleaned, another worker process's programs can see the new folder for 100 ms, or while that worker is paused. From reading. |
-| `interrupted-revoke-is-not-listed` | An interrupted `credentials revoke` is never added to the list `revoked`. From reading. |
+These leads [have been settled](leads-settled.md#who-may-get-in), or are known issues.
 
 ## Work may stop, fail or run again
 

@@ -42,9 +42,9 @@ Of the collapses, wide senders and the shuffled job are only narrowed, the fix f
 | name | state |
 | --- | --- |
 | `deletion-hides-a-replacement` | Three designs failed on paper. No code was tried: [its file](bugs/open/deletion-hides-a-replacement.md) |
-| `second-admins-restore-undoes-a-revocation` | New. No code was tried: [its file](bugs/open/second-admins-restore-undoes-a-revocation.md) |
+| `second-admins-restore-undoes-a-revocation` | New. No code was tried: [its file](bugs/second-admins-restore-undoes-a-revocation.md) |
 | `imported-object-may-be-two`, `modules-hook-lacks-keywords` | What is left of [the fixes](copying-classes.md) of how Python's objects travel |
-| `task-from-before-any-directory-stays-open` | What is left of the teams' realms: [its file](bugs/open/task-from-before-any-directory-stays-open.md) |
+| `task-from-before-any-directory-stays-open` | What is left of the teams' realms: [its file](bugs/task-from-before-any-directory-stays-open.md) |
 | `preempted-reader-may-see-padding`, `live-pid-lock-looks-stale`, `copied-credential-not-hidden`, `retired-stores-revive`, `directory-lock-covers-only-the-mount` | No new attempt. [The earlier ones](targets-of-format-14.md#losses-and-wrong-answers) |
 
 [Seventeen leads](open-leads.md#data-may-be-lost-or-an-answer-wrong) may lose data or answer wrongly, and have no script. Most are what a fix has left of its bug. One is a power cut on ext4 without a journal.

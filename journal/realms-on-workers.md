@@ -21,5 +21,5 @@ With `--run-as` the guard is the files' modes, and all programs have one user.
 
 **Costs.** A file that two realms read is cached twice. A worker keeps idle keepers for each realm. With `--run-as`, files that such a program makes elsewhere get the made-up group, and a FUSE mount without `allow_other` refuses it.
 
-**What it leaves.** Nothing is hidden while no team has a directory, so a program that began then can see later tasks. Workers of one user with different scratch folders do not hide each other's. Landlock denies only reading, since a rule against writing would also cover all that is new in the folders above.
+**What it leaves.** Nothing is hidden while no team has a directory, so a program that began then [can see later tasks](bugs/open/program-from-before-any-directory-reads-teams.md). Workers of one user with different scratch folders do not hide each other's. Landlock denies only reading, since a rule against writing would also cover all that is new in the folders above.
 Programs still share a user, so one can disturb another through `/tmp` or the user's home. That includes the link in `/tmp` by which a long scratch path is shortened.

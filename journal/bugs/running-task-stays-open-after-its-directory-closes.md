@@ -6,7 +6,7 @@
 
 **Cause.** A lease fixes its realm, and all teams without a directory shared one.
 
-**Fix.** While any directory is set, each team has a realm of its own. [The cluster's first directory](open/task-from-before-any-directory-stays-open.md) is still an exception.
+**Fix.** While any directory is set, each team has a realm of its own. [The cluster's first directory](task-from-before-any-directory-stays-open.md) needed a fix of its own.
 
 **Test.** `programs::realms::what_a_team_had_on_a_worker_before_its_directory_was_closed_is_hidden_too`.
 

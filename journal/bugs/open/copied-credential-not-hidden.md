@@ -17,3 +17,6 @@ So only a guard that hides every new file of that folder can hold. But the folde
 Linux drops a mount whose file is replaced from another namespace, so running programs read the admin's credential. It now writes in place, which gives up an atomic replacement:
 the file is first lengthened by blank lines and synced, so that only a torn write of its one or two pages can damage it.
 The test is `programs::credentials::the_access_files_stay_hidden_from_a_running_program_when_stores_are_added_and_removed`.
+
+**A whole folder can be hidden where it is Tablestack's own.** Workers now do that for the default local cluster's: `programs::credentials::a_copy_in_the_default_clusters_folder_is_hidden_from_a_running_program`.
+A folder that the user has named stays as it was. It may come to hold what programs need, as those of most tests do, and a keeper cannot notice that from behind its cover.

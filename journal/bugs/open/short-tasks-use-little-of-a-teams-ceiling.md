@@ -15,3 +15,4 @@ A trace of the allowances, the leases and the workers' partitions showed two cau
 With a worker, it ran 5 or 6 tasks and had the rest in the reserve, where they count against the allowance. To mend that, the worker would have to know the ceiling, or the other teams lose their reserves.
 
 **Not fixed.** [Larger allowances](../../shares-of-slot-time.md#ceilings-on-slots) helped little. Partitions that have waited equally long no longer split the allowance, and one run after that still gave only 2.8.
+With [allowances that follow use](../../ceilings-follow-use.md) it held 2.6, on a debug build at a load of 300. The allowances then stayed, and mostly had workers. The second cause is left: about two thirds of the team's leases lay in reserves.

@@ -6,4 +6,6 @@
 
 **Cause,** as read at that commit. `crates/os/scheduler/src/dispatch/sharing.rs:25-29` reports tasks that fit no worker as demand, so each of their partitions gets the whole ceiling for 3 s. Leave them out, or take back an allowance that is not used.
 
-**Not fixed.** No attempt has been made yet. [The script](../../../checks/known/teams/waiting-gpu-job-stops-its-team.py) shows it.
+**Fix.** Tasks that may fit no worker ask for one task's slots, and rest if they leave those unused: [Ceilings that follow use](../ceilings-follow-use.md). The job of 8 s took 11.9 s, on a debug build at a load of 160.
+
+**Test.** The scenarios `ceilings::tasks_that_fit_no_worker_leave_the_ceiling_to_the_teams_others` and `such_tasks_start_beside_the_teams_backlog_once_a_worker_fits_them`.

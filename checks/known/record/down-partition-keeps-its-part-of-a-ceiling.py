@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 
-# Of six stores two die, so that some partitions lose their majority. Partition 0 and the others go on, and new jobs avoid
-# those that are down. A team with a ceiling on slots must be able to run such a job. CONTROL=1 gives the team no ceiling.
+# Of six stores two die, so that the one partition with a team's tasks loses its majority. Partition 0 and others go on, and new
+# jobs avoid those that are down. A team with a ceiling on slots must be able to run such a job. CONTROL=1 gives the team no ceiling.
 import itertools
 import os
 import signal
@@ -22,13 +22,16 @@ def test(folder):
     down = lambda pair: {
         partition for partition, _ in replicas if all([partition, it] in replicas for it in pair)
     }
-    pair = next(
-        it
-        for it in itertools.combinations(sorted({it[1] for it in replicas}), 2)
-        if down(it) and not down(it) & {"0", "1"}
-    )
-
-    rig.must(*alice, "submit", "-", "--name", "night", input=tasks(6000, 500))
+    pairs = list(itertools.combinations(sorted({it[1] for it in replicas}), 2))
+    for attempt in range(20):
+        night = rig.job(*[dict(id=str(n), group=str(attempt), sim=dict(sleep_ms=500)) for n in range(2000)])
+        rig.must(*alice, "submit", "-", "--name", "night", input=night)
+        homes = {it for [it] in rig.rows("select distinct partition_id from tasks where job = 'night'")}
+        pair = next((it for it in pairs if homes <= down(it) and not down(it) & {"0", "1"}), None)
+        if pair:
+            break
+        rig.must(*alice, "job", "cancel", "night"), rig.must(*alice, "job", "rm", "night")
+    assert pair
     time.sleep(3)
     [os.kill(rig.pids(folder, "store")[it], signal.SIGKILL) for it in pair]
     time.sleep(5)

@@ -6,4 +6,6 @@
 
 **Cause,** as read at that commit. A leased task is ranked anew only by `enqueue` (`tables/ready.rs:30`), and a retry on another worker goes to a search instead. Call `follow` in `offer_again`.
 
-**Not fixed.** No attempt has been made yet. [The script](../../../checks/known/teams/retry-passes-the-priority-ceiling.py) shows it.
+**Fix.** From format 15 `requeue` gives a task its priority before it chooses between a queue and a search.
+
+**Test.** The scenario `ceilings::a_ceiling_on_priority_holds_for_later_attempts_and_no_longer_than_it_is_set`.

@@ -6,4 +6,9 @@
 
 **Cause,** as read at that commit. `crates/cli/src/commands/restore.rs:43` reads the list beside whatever access file is used, and `commands/credentials.rs:55` writes it there. Unless that folder is the cluster's, warn at `revoke`, and have `restore` into a cluster of the backup's credentials ask for `--dir`.
 
-**Not fixed.** No code was tried. Once the stores are lost, only the revoker's folder knows. `restore` could refuse unless it is given the cluster's folder, but it cannot tell whether the new cluster has the old credentials, so that would refuse plain use too. The manifest would have to name the credentials' authority. [The script](../../../checks/known/runbook/second-admins-restore-undoes-a-revocation.py) shows it.
+**Fix.** The list that counts is the one in the cluster's folder: the folder with the authority's files, or the one that `--dir` names.
+`restore` refuses without it, unless the backup's manifest shows that the new cluster has other credentials. `credentials revoke` from elsewhere still revokes, since that may be urgent, but exits with 1 and says what is left to do.
+
+**Cost.** Only manifests of format 15 name their authority, so an earlier backup needs the folder even for a cluster with new credentials. A script that revokes from another folder needs `--dir`.
+
+**Test.** `revocations::an_admin_outside_the_clusters_folder_undoes_no_revocation`.

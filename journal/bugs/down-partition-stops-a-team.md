@@ -6,4 +6,6 @@
 
 **Cause,** as read at that commit. `crates/os/jobs/src/allowances.rs:58-64`: a partition that has stopped reporting keeps its allowance, and even one that was granted nothing keeps its place in line for the whole ceiling. Drop a silent partition's place after `STALE_TICKS`, and its allowance once its leases must have ended.
 
-**Not fixed.** No attempt has been made yet. [The script](../../../checks/known/record/down-partition-stops-a-team.py) shows it.
+**Fix.** A silent partition loses its place in line, and no partition gets over half of a ceiling while another asks: [Ceilings that follow use](../ceilings-follow-use.md). [What it had been granted stays out of use](open/down-partition-keeps-its-part-of-a-ceiling.md).
+
+**Test.** The scenario `ceilings::a_partition_that_is_down_keeps_only_its_own_part_of_a_ceiling`.

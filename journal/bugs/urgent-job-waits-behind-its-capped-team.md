@@ -6,4 +6,6 @@
 
 **Cause,** as read at that commit. `allowances.rs:52-64`: the ceiling goes round the partitions by waiting time alone. Put the highest waiting priority, and the owner's lead, in `Need`.
 
-**Not fixed.** No attempt has been made yet. [The script](../../../checks/known/teams/urgent-job-waits-behind-its-capped-team.py) shows it.
+**Fix.** Partitions ask by priority, and the highest is served first: [Ceilings that follow use](../ceilings-follow-use.md). The longest wait was 0.8 s.
+
+**Test.** The scenario `ceilings::an_urgent_task_gets_its_teams_next_slot_on_any_partition`.
