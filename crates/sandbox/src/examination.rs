@@ -1,4 +1,4 @@
-//! A small trial of what every program needs of its machine: some process ids, and a scratch disk that takes writes.
+//! A small trial of what every program needs of its machine: some process ids, a descriptor, and a scratch disk that takes writes.
 
 use rustix::fs::{Mode, OFlags, open};
 use rustix::io::{Errno, write};
@@ -9,6 +9,7 @@ use tokio::sync::oneshot;
 /// As many as a shell needs for a long pipeline. A thread takes an id as a process does.
 const PROCESS_IDS: u32 = 8;
 const NO_IDS: &str = "its worker's machine is out of process ids";
+const NO_DESCRIPTORS: &str = "its worker is out of file descriptors";
 
 pub async fn examine(scratch: PathBuf) -> Result<(), String> {
     let (tell, finding) = oneshot::channel();
@@ -31,6 +32,7 @@ fn try_write(scratch: &Path) -> Result<(), String> {
         Err(error @ (Errno::IO | Errno::ROFS | Errno::UCLEAN | Errno::STALE | Errno::NFILE)) => {
             Err(format!("its worker cannot write in {}: {error}", scratch.display()))
         }
+        Err(Errno::MFILE) => Err(NO_DESCRIPTORS.into()),
         // Not every file system has files without names, and a full disk is noticed elsewhere.
         _ => Ok(()),
     }

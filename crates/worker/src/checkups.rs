@@ -2,13 +2,18 @@
 //!
 //! An attempt waits for its scratch disk in many places, and none of them knows how long is too long. So one
 //! [examination](Sandboxes::examine) stands for all: it is due while any attempt lasts, and after one has failed.
+//!
+//! A worker that is set aside is back as soon as it finishes any task. So once the process has met trouble of its own, no
+//! task of any kind begins until an examination has passed.
 
 use crate::sandbox::Sandboxes;
 use futures::FutureExt;
 use futures::future::{Shared, pending};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use tablestack_client::task::Owned;
+use tablestack_protocol::exchange::Blame;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 const EVERY: Duration = Duration::from_secs(2);
@@ -17,6 +22,8 @@ const PATIENCE: Duration = Duration::from_secs(20);
 /// An attempt bears with a hung disk for this share of the time that it has run, if that is longer.
 const SHARE_OF_AGE: u32 = 10;
 pub const HUNG: &str = "its worker's scratch disk has hung";
+/// How the system's error reads, wherever it has been quoted.
+const NO_DESCRIPTORS: &str = "Too many open files";
 
 /// When it began, and what it finds.
 type Checkup = (Instant, Shared<Owned<Result<(), String>>>);
@@ -25,11 +32,12 @@ pub struct Checkups {
     sandboxes: Option<Arc<dyn Sandboxes>>,
     /// Only one is under way at a time, since each that hangs keeps its threads.
     latest: Mutex<Option<Checkup>>,
+    is_suspect: AtomicBool,
 }
 
 impl Checkups {
     pub fn new(sandboxes: Option<Arc<dyn Sandboxes>>) -> Checkups {
-        Checkups { sandboxes, latest: Mutex::default() }
+        Checkups { sandboxes, latest: Mutex::default(), is_suspect: false.into() }
     }
 
     fn latest(&self) -> MutexGuard<'_, Option<Checkup>> {
@@ -74,6 +82,21 @@ impl Checkups {
                 return;
             }
         }
+    }
+
+    /// Takes in why an attempt has no result.
+    pub fn hear(&self, blame: Blame, why: &str) {
+        if blame == Blame::Worker || blame != Blame::Task && why.contains(NO_DESCRIPTORS) {
+            self.is_suspect.store(true, Relaxed);
+        }
+    }
+
+    /// Why no task may begin, if the process has met trouble of its own and that lasts.
+    pub async fn lasting_ailment(&self) -> Option<String> {
+        self.is_suspect.load(Relaxed).then_some(())?;
+        let ailment = if self.has_hung() { Some(HUNG.into()) } else { Box::pin(self.ailment()).await };
+        self.is_suspect.store(ailment.is_some(), Relaxed);
+        ailment
     }
 
     /// What is wrong with the machine now, if anything.

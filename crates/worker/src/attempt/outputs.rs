@@ -198,6 +198,7 @@ impl Attempt {
     /// An attempt that has reserved its room, or holds none, waits without end. One that has uploaded more than a window,
     /// and has then waited in vain, may itself have used up the room, and would do so again on every retry.
     fn blame_for(&self, error: Error) -> AttemptError {
+        self.workshop.host.checkups.hear(Blame::Reach, &error.to_string());
         let bytes = self.draft.outputs.as_ref().map_or(0, |outputs| outputs.bytes);
         let has_filled_them = bytes > WINDOW_BYTES && self.assignment.attempt > FREE_ATTEMPTS_AT_FILLING;
         match error {

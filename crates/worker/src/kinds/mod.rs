@@ -29,6 +29,18 @@ use tablestack_protocol::exchange::{Blame, Outcome};
 use tablestack_protocol::tasks::Work;
 
 pub async fn run(attempt: &mut Attempt) -> Result<Outcome, AttemptError> {
+    let host = attempt.host();
+    if let Some(ailment) = host.checkups.lasting_ailment().await {
+        return Err(AttemptError::Blamed(Blame::Worker, ailment));
+    }
+    run_by_kind(attempt).await.inspect_err(|error| match error {
+        AttemptError::Blamed(blame, why) => host.checkups.hear(*blame, why),
+        AttemptError::CutOff(_, why) | AttemptError::Hindered(why) => host.checkups.hear(Blame::Reach, why),
+        AttemptError::Failed(_) => {}
+    })
+}
+
+async fn run_by_kind(attempt: &mut Attempt) -> Result<Outcome, AttemptError> {
     if attempt.assignment.more_sections > 0 {
         Box::pin(attempt.complete_assignment()).await?;
     }

@@ -3,6 +3,7 @@
 use super::{error, query, script};
 use crate::driving::Background;
 use crate::harness::{Cluster, eventually, report_untested};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::{Value, json};
 use std::fs;
 use std::os::unix::fs::symlink;
@@ -92,6 +93,22 @@ fn tasks_wait_for_the_only_worker_until_it_has_its_scratch_folder() {
     });
 
     fs::create_dir(cluster.path("scratch")).unwrap();
+    cluster.run(&["job", "wait", "job"]).ok();
+    await_broken(&cluster, "active");
+}
+
+#[test]
+fn a_worker_without_descriptors_is_set_aside_until_it_has_some() {
+    let cluster = Cluster::start(&["--workers=0", "--holders=3", "--partitions=1"]);
+    let broken = start_broken(&cluster, &[], &[]);
+    let process = Some(Pid::from_child(&broken.0));
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    let usual = prlimit(process, Resource::Nofile, Rlimit { current: Some(3), maximum }).unwrap();
+    let task = json!({"id": "it", "sim": {"writes": [{"path": "/large", "bytes": 1 << 20}]}});
+    cluster.with_job("submit", "job", [task]).ok();
+    assert_only_broken_is_set_aside(&cluster, "out of file descriptors");
+
+    prlimit(process, Resource::Nofile, usual).unwrap();
     cluster.run(&["job", "wait", "job"]).ok();
     await_broken(&cluster, "active");
 }
