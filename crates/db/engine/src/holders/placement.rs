@@ -79,7 +79,9 @@ impl Holders {
     /// The same, but a holder that is only slow is taken back if the volume would be less safe without it. One that the
     /// writer takes for down is taken back only for the second zone or host.
     pub(crate) fn place_safely(&self, wishes: &Wishes, seed: u64, copies: usize) -> Vec<HolderId> {
-        let (mut safety, mut chosen) = self.safest(self.place(wishes, seed, copies).into_iter(), copies);
+        let placed = self.place(wishes, seed, copies);
+        let placed = self.outside_failing_zone(&placed, wishes, seed, copies).unwrap_or(placed);
+        let (mut safety, mut chosen) = self.safest(placed.into_iter(), copies);
         let least = |(_, zones, hosts): Safety| (zones, hosts.min(2));
         // The holders that have failed last come first, and are the last to be taken back.
         let shunned = wishes.shun.iter().rev().filter(|&&it| self.serves(it) && !self.is_full(it));
@@ -93,6 +95,24 @@ impl Holders {
             }
         }
         chosen
+    }
+
+    /// Other holders than those `placed`, if one of these is in a [failing zone](Self::failing_zone) and the others are as safe.
+    fn outside_failing_zone(
+        &self,
+        placed: &[HolderId],
+        wishes: &Wishes,
+        seed: u64,
+        copies: usize,
+    ) -> Option<Vec<HolderId>> {
+        let zone = self.failing_zone(wishes.shun)?;
+        let is_within = |row: &Holder| row.zone == zone && row.machine != wishes.machine;
+        let placed = self.members(placed.iter().copied());
+        placed.iter().find(|(_, row)| is_within(row))?;
+        let within = self.holders.iter().filter(|(_, row)| is_within(row)).map(|&(holder, _)| holder);
+        let excluded = Vec::from_iter(wishes.shun.iter().copied().chain(within));
+        let others = self.draw(wishes.machine, &excluded, mix(seed), copies);
+        (self.rank(&others) >= self.rank(&placed)).then(|| others.iter().map(|&(holder, _)| holder).collect())
     }
 
     /// Before format 15: like [`place`](Self::place), but a writer's wishes never put all the copies on one host.
@@ -128,7 +148,7 @@ impl Holders {
     }
 
     /// The zone of both the holders that have last failed a writer. If it is cut off, the writer would try its holders one
-    /// by one until they are known to be silent. A stripe without it is narrower, and as safe.
+    /// by one until they are known to be silent. A stripe without it is narrower, and as safe. So are copies in two zones.
     fn failing_zone(&self, shun: &[HolderId]) -> Option<&str> {
         let zone = |holder| self.holders.get(&holder).filter(|row| !row.is_slow).map(|row| &*row.zone);
         let [last, before] = shun.first_chunk()?.map(zone);

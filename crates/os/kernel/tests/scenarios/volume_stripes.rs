@@ -122,6 +122,20 @@ fn a_stripe_leaves_out_a_zone_in_which_two_holders_in_a_row_have_failed_its_writ
 }
 
 #[test]
+fn copies_leave_out_such_a_zone_too_unless_only_one_other_is_left() {
+    for (zones, expected) in [(2, (3, 2, true)), (3, (3, 2, false)), (4, (3, 3, false))] {
+        let mut farm = Farm::in_zones((0..12 * zones).map(|number| number % zones));
+        let failed = [1, 1 + zones as u128].map(|key| Identity::Key(key).holder());
+        for _ in 0..20 {
+            let holders = Vec::from_iter(farm.open_from(0, failed.into()).holders.iter().map(|it| it.holder));
+            let spread = farm.zones_of(holders.iter().copied());
+            let has_zone = farm.zones_of(holders.iter().copied().chain(failed)) == spread;
+            assert_eq!((holders.len(), spread, has_zone), expected, "in {zones} zones");
+        }
+    }
+}
+
+#[test]
 fn any_part_is_replaced_in_a_zone_of_its_own_and_kept_until_its_successor_is_complete() {
     for position in 0..6 {
         let mut farm = Farm::in_zones((0..12).map(|number| number % 6));
