@@ -7,3 +7,4 @@
 3. What causes each stall and each rerun on a live, sound worker?
 
 A few small machines first show that the nodes' own network namespaces work across real ones.
+A second cluster repeats both nights with the fixes, and asks one more question: does the cut of one zone of three make live workers give tasks back?
