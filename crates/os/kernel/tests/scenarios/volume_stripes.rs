@@ -125,7 +125,7 @@ fn a_stripe_leaves_out_a_zone_in_which_two_holders_in_a_row_have_failed_its_writ
 fn copies_leave_out_such_a_zone_too_unless_only_one_other_is_left() {
     for (zones, expected) in [(2, (3, 2, true)), (3, (3, 2, false)), (4, (3, 3, false))] {
         let mut farm = Farm::in_zones((0..12 * zones).map(|number| number % zones));
-        let failed = [1, 1 + zones as u128].map(|key| Identity::Key(key).holder());
+        let failed = [1, 1 + zones].map(|key| Identity::Key(key).holder());
         for _ in 0..20 {
             let holders = Vec::from_iter(farm.open_from(0, failed.into()).holders.iter().map(|it| it.holder));
             let spread = farm.zones_of(holders.iter().copied());
