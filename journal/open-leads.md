@@ -14,41 +14,22 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `reader-between-a-linked-rename-and-its-commit` | A job's reader can get a later job's bytes in the moment between [that job's export through a link](bugs/link-gives-a-reader-a-later-jobs-bytes.md) and its commit. From reading. |
 | `slow-file-server-clock-hides-a-change` | If a file server's clock is behind, a worker may cache a file without waiting 20 ms, and miss a second change within one tick of that clock. From reading. |
 | `two-stores-pass-for-two-hosts` | Two stores on one machine, under different names, count as two hosts for a partition's replicas. From reading. |
-| `no-journal-loses-a-changing-file` | On ext4 without a journal, a power cut [between a hole and its sync](bugs/unsynced-punch-loses-live-files.md), or within a write, can destroy a file's older bytes. All copies are freed at about the same time. From reading. |
 | `recovery-renames-read-directories` | An unsafe recovery moved 4 of 12 directories to `/lost+found-*`, though tasks had only read them. Seen twice. |
 | `lost-blocks-show-late` | For about 8 s after a wiped store returns, `blocks.lost` calls its lost volumes sound. |
 
 ## Somebody may get in
 
-| lead | what may happen |
-| --- | --- |
-| `revoked-store-fools-clients` | A revoked store's file can pose as a store to [clients whose files are older than the revocation](bugs/revoked-store-fools-clients.md). |
-| `cut-off-store-admits-revoked-credential` | A store that is cut off lets a revoked credential in until it hears. |
-| `machine-rollback-undoes-revocation` | If whole machines go back to older images, no store knows of later revocations. |
-| `old-linux-lets-programs-signal` | Without Landlock of Linux 6.12, or `--run-as`, a program [can signal its worker and the stores](bugs/program-can-signal-the-stores.md). |
-| `sql-url-shows-password` | `psql "$(tablestack sql --url)"` shows the password in the list of processes. |
-| `unread-answers-exhaust-a-store` | A worker's or admin's credential can exhaust a store's memory with answers that it does not read. |
-| `trickler-starves-shared-credential` | One user of a shared credential can hold up the large frames of the others. |
-| `old-jobs-have-weak-owners` | A job of format 11 counts as `last` for everybody with its credential. |
-| `slurm-variables-stay-on-stores` | The scripts and variables of failed Slurm jobs stay on the stores until their queue is removed. |
-| `slurm-user-name-is-believed` | A submitter can list his own Slurm jobs under any user name. |
-| `teams-tasks-show-in-three-cases` | A program can read a team's running tasks if it began before the first team directory, or if one machine's workers have different `--scratch` folders. Under Landlock it can [list them and write there](realms-on-workers.md). |
-| `cleaned-scratch-shows-briefly` | After the scratch folder is cleaned, another worker process's programs can see the new folder for 100 ms, or while that worker is paused. From reading. |
-| `interrupted-revoke-is-not-listed` | An interrupted `credentials revoke` is never added to the list `revoked`. From reading. |
+These leads [have been settled](leads-settled.md#who-may-get-in), or are known issues.
 
 ## Work may stop, fail or run again
 
 | lead | what may happen |
 | --- | --- |
-| `unequal-machines-are-called-slow` | On [240 virtual machines](runs/true-bytes-on-machines.md#240-machines) with no fault, `status` named over 30 holders as slow, some workers gave tasks back, and leaderships moved. Those machines do differ. |
 | `slow-store-link-costs-five-seconds` | One store's link at 20 Mbit/s took a bytes run from 5.5 s to 10.9, and one link that loses 5% of its packets to 7.7. Single runs, on eight machines in namespaces. |
-| `resting-worker-holds-up-a-drain` | A [slow worker](slow-machines.md) is at no partition for up to 120 s, so `workers` may lack it, and a drain may wait. From reading. |
-| `stopped-local-reader-keeps-its-budget` | A reader that is stopped on its holder's own machine is never cut off. With 30 of them the holder closed 51 other connections of that credential, though a new read took only 0.4 s. |
 | `unwritten-room-stays` | Room that a holder has allocated, and that a crash left unwritten, is freed only with its volume. From reading. |
 | `repair-does-not-yield` | Twelve copies at once slowed their receivers' syncs to 60 to 250 ms, and [those gave their leaderships to one store](bad-night-on-machines.md#not-done). That file has four more leads. |
 | `silent-full-store-stops-submissions` | A slowed store that was nearly out of disk stopped answering, and [all submissions went on waiting for it](runs/release-0.3-on-machines.md#the-bad-night). Seen once. |
 | `starved-nodes-rerun-tasks` | On machines that are [far short of cores](where-the-time-goes.md#a-thousand-nodes-at-b7b1f2df), workers lose their leases, and a task that loses six fails. |
-| `zone-cut-returns-tasks` | When one of three or four zones is cut off, writers try its holders one by one until they are known to be silent, and [give their tasks back](where-the-time-goes.md#the-bad-night). |
 | `stripes-are-slow-on-uneven-machines` | On 216 machines with broken links the true bytes made [94 tasks a second each](where-the-time-goes.md#the-true-bytes-at-842bd6b7), where release 0.2 once made 130. On 32 sound ones they are faster than at `ddf19c2d`. |
 | `first-closing-fails-uploads` | Large uploads that are under way fail once when a cluster's first team directory is set. |
 | `readers-resume-late` | With three of a stripe's holders down, waiting tasks resumed 14 s after one was back. `task explain` meanwhile blamed the stores. |
