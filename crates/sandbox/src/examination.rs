@@ -1,6 +1,6 @@
 //! A small trial of what every program needs of its machine: some process ids, a descriptor, and a scratch disk that takes writes.
 
-use rustix::fs::{Mode, OFlags, open};
+use rustix::fs::{Mode, OFlags, fcntl_setfl, open};
 use rustix::io::{Errno, write};
 use std::path::{Path, PathBuf};
 use std::thread::Builder;
@@ -25,10 +25,15 @@ fn with_ids(count: u32, scratch: &Path) -> Result<(), String> {
     })
 }
 
-/// A sync would find more, but can take long on a disk that is only busy.
+#[repr(align(4096))]
+struct Page([u8; 4096]);
+
+/// The write passes the page cache by, so it meets the device. A sync can take long on a disk that is only busy.
 fn try_write(scratch: &Path) -> Result<(), String> {
     let file = open(scratch, OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC, Mode::RUSR);
-    match file.and_then(|file| write(file, &[0])) {
+    // Not every file system allows that.
+    let file = file.inspect(|file| _ = fcntl_setfl(file, OFlags::DIRECT));
+    match file.and_then(|file| write(file, &Page([0; 4096]).0)) {
         Err(error @ (Errno::IO | Errno::ROFS | Errno::UCLEAN | Errno::STALE | Errno::NFILE)) => {
             Err(format!("its worker cannot write in {}: {error}", scratch.display()))
         }

@@ -3,7 +3,7 @@
 
 use crate::keeper::shortcut_for;
 use crate::litter::remove_folder_of;
-use crate::remains::kill_all;
+use crate::remains::{kill_all, kill_under};
 use crate::timer::{Life, Timer};
 use crate::warden::{Ward, Warden};
 use nix::sys::signal::{Signal, kill};
@@ -57,11 +57,14 @@ impl Drop for Process {
 
 fn reap((mut keeper, life, ward): (Child, Life, Option<Ward>), folder: PathBuf, user: Option<u32>) {
     let session = Pid::from_raw(keeper.id() as i32);
-    if was_cut_short(await_exit(session)) {
+    if was_cut_short(await_exit(session, &life)) {
         while kill_all(|process| process.session == session) {
+            life.set_killed(kill_under(session));
             thread::sleep(Duration::from_millis(10));
         }
         drop(life);
+    } else {
+        life.set_killed(true);
     }
     drop(ward);
     // Even a keeper that ended well has left the folders on which its programs had mounted something.
@@ -78,7 +81,7 @@ fn was_cut_short(status: nix::Result<WaitStatus>) -> bool {
 
 /// A keeper that takes long may only have a large folder to remove, so it is woken and not killed.
 /// It is left as a zombie, so that no stranger gets its id, which is its session's too.
-fn await_exit(keeper: Pid) -> nix::Result<WaitStatus> {
+fn await_exit(keeper: Pid, life: &Life) -> nix::Result<WaitStatus> {
     let began = Instant::now();
     let mut pause = PAUSES.0;
     loop {
@@ -88,9 +91,7 @@ fn await_exit(keeper: Pid) -> nix::Result<WaitStatus> {
             return status;
         }
         if began.elapsed() >= PATIENCE {
-            kill_all(|process| {
-                process.id != keeper && (process.session == keeper || process.parent == keeper)
-            });
+            life.set_killed(kill_under(keeper));
             let _ = kill(keeper, Signal::SIGCONT);
         }
         thread::sleep(pause);

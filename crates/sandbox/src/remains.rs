@@ -1,9 +1,12 @@
 //! Finding and killing the processes that a program has left behind.
 
+use nix::errno::Errno;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use std::collections::BTreeSet;
 use std::fs;
+
+const MOST_SWEEPS: usize = 8;
 
 pub struct Process {
     pub id: Pid,
@@ -18,6 +21,25 @@ pub struct Process {
 /// Kills the living processes that are `wanted`. Returns whether there were any.
 pub fn kill_all(wanted: impl Fn(&Process) -> bool) -> bool {
     living().filter(wanted).filter(|process| kill(process.id, Signal::SIGKILL).is_ok()).count() > 0
+}
+
+/// Kills all that lies under a keeper or in its session, though a parent that waits for a disk never lets go of its children.
+/// Returns whether each of them has been killed: none was out of our rights, and none was born unseen.
+pub fn kill_under(keeper: Pid) -> bool {
+    let mut killed = BTreeSet::new();
+    for _ in 0..MOST_SWEEPS {
+        let processes = Vec::from_iter(living());
+        let mut tree = descendants(keeper, &processes);
+        tree.extend(processes.iter().filter(|it| it.session == keeper && it.id != keeper).map(|it| it.id));
+        let new = Vec::from_iter(tree.into_iter().filter(|&id| killed.insert(id)));
+        if new.is_empty() {
+            return true;
+        }
+        if new.into_iter().filter(|&id| kill(id, Signal::SIGKILL) == Err(Errno::EPERM)).count() > 0 {
+            return false;
+        }
+    }
+    false
 }
 
 pub fn living() -> impl Iterator<Item = Process> {

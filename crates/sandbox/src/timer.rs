@@ -8,10 +8,15 @@ use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFl
 use nix::time::{self, clock_gettime};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::{Mutex, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 use tablestack_worker::sandbox::{SandboxError, Watchdog};
 use tokio::sync::watch;
+use tokio::time::timeout;
+
+/// A killed process that has not gone after this long waits for some disk. It does nothing more, so it counts as gone.
+const STUCK: Duration = Duration::from_secs(20);
 
 pub struct Timer {
     timer: TimerFd,
@@ -19,10 +24,21 @@ pub struct Timer {
     has_expired: Mutex<bool>,
     /// This channel has no receiver once the keeper and all its programs have gone.
     life: watch::Sender<()>,
+    are_killed: Arc<AtomicBool>,
 }
 
 /// To be dropped when the keeper and all its programs have gone.
-pub type Life = watch::Receiver<()>;
+pub struct Life {
+    _lasts: watch::Receiver<()>,
+    are_killed: Arc<AtomicBool>,
+}
+
+impl Life {
+    /// Notes whether every process that is left of the programs has been killed.
+    pub fn set_killed(&self, are_killed: bool) {
+        self.are_killed.store(are_killed, Relaxed);
+    }
+}
 
 pub fn uptime() -> Duration {
     clock_gettime(time::ClockId::CLOCK_BOOTTIME).expect("Linux has this clock").into()
@@ -31,8 +47,9 @@ pub fn uptime() -> Duration {
 impl Timer {
     pub fn new() -> io::Result<(Timer, Life)> {
         let timer = TimerFd::new(ClockId::CLOCK_BOOTTIME, TimerFlags::TFD_CLOEXEC)?;
-        let (sender, life) = watch::channel(());
-        Ok((Timer { timer, has_expired: Mutex::new(false), life: sender }, life))
+        let ((sender, _lasts), are_killed) = (watch::channel(()), Arc::<AtomicBool>::default());
+        let life = Life { _lasts, are_killed: are_killed.clone() };
+        Ok((Timer { timer, has_expired: Mutex::new(false), life: sender, are_killed }, life))
     }
 
     /// Ends the keeper's program, and lets it run no other.
@@ -74,6 +91,6 @@ impl Watchdog for Timer {
     }
 
     async fn gone(&self) {
-        self.life.closed().await;
+        while timeout(STUCK, self.life.closed()).await.is_err() && !self.are_killed.load(Relaxed) {}
     }
 }

@@ -3,7 +3,7 @@
 //! The keeper is a *subreaper*: a process whose parent has died becomes its child, whatever group or session it has
 //! moved to. So the whole tree has ended exactly when the keeper has no child.
 
-use crate::remains::{descendants, kill_all, living};
+use crate::remains::{descendants, kill_under, living};
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 use rustix::process::{WaitId, WaitIdOptions, WaitOptions, WaitStatus, wait, waitid};
@@ -93,7 +93,7 @@ pub fn kill(program: Pid) {
     while !Orphans::default().have_ended() {
         // Most of a tree is in the program's group, which dies at once however fast it forks.
         group.take().map(|group| killpg(group, Signal::SIGKILL));
-        kill_all(|process| process.parent == keeper);
+        kill_under(keeper);
         let _ = wait(WaitOptions::empty());
     }
 }

@@ -161,6 +161,12 @@ fn readers_of_a_partitions_files_wait_only_if_a_worker_could_get_no_bytes_from_i
 
 /// Four tasks read a file that the first has found stranded, and a worker has one slot.
 fn stranded_readers(keeper: usize) -> (Scenario, Puppet) {
+    let (mut scenario, worker) = readers(keeper);
+    give_back_stranded(&mut scenario, &worker, keeper);
+    (scenario, worker)
+}
+
+fn readers(keeper: usize) -> (Scenario, Puppet) {
     let mut scenario = two_directories();
     scenario.blob_bytes = 1;
     let content = NewContent::InBlob { offset: 0, len: 1, checksum: 0 };
@@ -173,7 +179,6 @@ fn stranded_readers(keeper: usize) -> (Scenario, Puppet) {
     submit(&mut scenario, JOB, 4, &["/up/small"]);
     let worker = Puppet::hire(&mut scenario, HERE, 1);
     scenario.drain(ALL);
-    give_back_stranded(&mut scenario, &worker, keeper);
     (scenario, worker)
 }
 
@@ -225,6 +230,22 @@ fn readers_of_a_stranded_file_rest_and_try_one_at_a_time() {
         assert_eq!(scenario.databases[HERE].os().scheduler.parts[&JOB].progress.done, 4);
         assert!(scenario.databases[HERE].os().scheduler.deferred.is_empty());
     }
+}
+
+#[test]
+fn a_file_that_a_task_has_just_read_holds_up_no_reader_whoever_has_missed_it() {
+    let (scenario, sound) = &mut readers(HERE);
+    let blind = Puppet::hire(scenario, HERE, 1);
+    scenario.drain(ALL);
+    give_back_stranded(scenario, &blind, HERE);
+    assert_eq!(resting(scenario, HERE), 3);
+
+    for _ in 0..2 {
+        let lease = sound.leases(scenario).remove(0);
+        sound.report(scenario, &lease, 0, Effects::default(), DONE);
+        rest(scenario, sound, 1);
+    }
+    assert_eq!(resting(scenario, HERE), 1, "only the task that has missed the file waits");
 }
 
 #[test]

@@ -61,6 +61,7 @@ impl Scheduler {
             return self.put_back(session, lease_id, finished);
         }
         finished.effects = self.staged.take(session, lease_id, &mut finished);
+        self.clear_suspects(cx.txn, session, lease_id, &finished);
         if let Some((lease, mut part)) = self.end_lease(cx, session, lease_id) {
             part.conclude(cx, &lease, applied, finished);
         }

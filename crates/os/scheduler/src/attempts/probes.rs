@@ -95,7 +95,7 @@ impl Waits {
     }
 
     /// Has all the keeper's tasks look at their files again, unless some are doing so already.
-    fn recheck(&mut self, keeper: PartitionId) {
+    pub(super) fn recheck(&mut self, keeper: PartitionId) {
         let first = Lack { keeper, missing: Missing::Bytes };
         if self.rechecks.iter_from(&first).next().is_none_or(|(lack, _)| lack.keeper != keeper) {
             for missing in Vec::from_iter(self.of(keeper, first.missing).map(|row| row.0)) {

@@ -9,12 +9,12 @@
 use super::probes::WaitMessage;
 use crate::context::Context;
 use crate::messages::SchedulerMessage;
-use crate::tables::{Lack, Lease, Missing, PartMut, Scheduler, Until, Wait, Waits};
+use crate::tables::{Finished, Lack, Lease, Missing, PartMut, Scheduler, Until, Wait, Waits};
 use tablestack_engine::{System, Txn};
 use tablestack_files::Inputs;
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::exchange::Unanswered;
+use tablestack_protocol::exchange::{Outcome, Unanswered};
 use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{Inode, JobId, LeaseId, PartitionId, SessionId, TaskNumber};
@@ -83,6 +83,32 @@ impl Scheduler {
         last.is_none_or(|(other, at)| other == node || system.ticks() > at + WITNESS_TICKS)
             && self.waits.probes.get(&keeper).is_none_or(|probe| probe.stranded_since.is_none())
             && self.worker_rows.iter().any(|(_, row)| row.worker.node != node)
+    }
+
+    /// An attempt that is done has read its inputs. So they hold up no other reader, however many nodes have missed them.
+    #[inline]
+    pub(super) fn clear_suspects(
+        &mut self,
+        system: &System,
+        session: SessionId,
+        lease_id: LeaseId,
+        finished: &Finished,
+    ) -> Option<()> {
+        (!self.waits.probes.is_empty() && system.format().has::<15>()).then_some(())?;
+        match finished.outcome.as_ref()? {
+            Outcome::Done { .. } => {}
+            Outcome::Sealed(sealed) if !sealed.is_reused => {}
+            _ => return None,
+        }
+        let stranded = self.waits.probes.iter().filter(|(_, probe)| probe.stranded_since.is_some());
+        for keeper in Vec::from_iter(stranded.map(|row| row.0)) {
+            let files = files_on(&self.lease(session, lease_id)?.inputs, keeper);
+            if let Some(missing) = self.waits.suspects_among(keeper, &files) {
+                self.waits.rows.get_mut(&Lack { keeper, missing })?.suspects.clear();
+                self.waits.recheck(keeper);
+            }
+        }
+        Some(())
     }
 
     fn note_stranded(&mut self, system: &System, lack: Lack, lease: &Lease, files: Vec<Inode>) -> Option<()> {
