@@ -161,12 +161,12 @@ fn readers_of_a_partitions_files_wait_only_if_a_worker_could_get_no_bytes_from_i
 
 /// Four tasks read a file that the first has found stranded, and a worker has one slot.
 fn stranded_readers(keeper: usize) -> (Scenario, Puppet) {
-    let (mut scenario, worker) = readers(keeper);
+    let (mut scenario, worker) = readers(keeper, 1);
     give_back_stranded(&mut scenario, &worker, keeper);
     (scenario, worker)
 }
 
-fn readers(keeper: usize) -> (Scenario, Puppet) {
+fn readers(keeper: usize, slots: u32) -> (Scenario, Puppet) {
     let mut scenario = two_directories();
     scenario.blob_bytes = 1;
     let content = NewContent::InBlob { offset: 0, len: 1, checksum: 0 };
@@ -177,7 +177,7 @@ fn readers(keeper: usize) -> (Scenario, Puppet) {
     _ = transact(&mut scenario, ROOT, stat("/up/small"));
     scenario.drain(ALL);
     submit(&mut scenario, JOB, 4, &["/up/small"]);
-    let worker = Puppet::hire(&mut scenario, HERE, 1);
+    let worker = Puppet::hire(&mut scenario, HERE, slots);
     scenario.drain(ALL);
     (scenario, worker)
 }
@@ -234,18 +234,15 @@ fn readers_of_a_stranded_file_rest_and_try_one_at_a_time() {
 
 #[test]
 fn a_file_that_a_task_has_just_read_holds_up_no_reader_whoever_has_missed_it() {
-    let (scenario, sound) = &mut readers(HERE);
-    let blind = Puppet::hire(scenario, HERE, 1);
-    scenario.drain(ALL);
-    give_back_stranded(scenario, &blind, HERE);
-    assert_eq!(resting(scenario, HERE), 3);
+    let (scenario, worker) = &mut readers(HERE, 2);
+    give_back_stranded(scenario, worker, HERE);
+    let waiting = |scenario: &Scenario| scenario.databases[HERE].os().scheduler.deferred.len();
+    assert_eq!(waiting(scenario), 3);
 
-    for _ in 0..2 {
-        let lease = sound.leases(scenario).remove(0);
-        sound.report(scenario, &lease, 0, Effects::default(), DONE);
-        rest(scenario, sound, 1);
-    }
-    assert_eq!(resting(scenario, HERE), 1, "only the task that has missed the file waits");
+    let lease = worker.leases(scenario).remove(0);
+    worker.report(scenario, &lease, 0, Effects::default(), DONE);
+    assert_eq!(rest(scenario, worker, 1).len(), 2);
+    assert_eq!(waiting(scenario), 1, "only the task that has missed the file waits");
 }
 
 #[test]
