@@ -19,6 +19,7 @@ mod reuse;
 mod reuse_at_random;
 mod scratch;
 mod shared_inputs;
+mod sick_machines;
 mod stopping;
 mod temporary;
 mod trees;

@@ -1,8 +1,8 @@
 //! A scratch disk that is small, or that loses writes.
 
-use super::{error, log, script};
+use super::{error, log, query, script};
 use crate::driving::Background;
-use crate::harness::{Cluster, eventually, noise, report_untested};
+use crate::harness::{Cluster, Outcome, eventually, noise, report_untested};
 use serde_json::{Value, json};
 use std::fs;
 use std::process::{Command, Stdio};
@@ -13,7 +13,7 @@ const THIN: &str = r#"mount -t tmpfs -o size=400m none $2; truncate -s 1G $2/vol
     fallocate -o $(bytes $2/volume logstart) -l $(bytes $2/volume logblocks) $2/volume; mount -o loop $2/volume $1"#;
 
 /// A cluster whose only worker has made its scratch folder `$1` by `mount`, in a namespace of its own.
-fn with_disk(mount: &str, flags: &str) -> Option<(Cluster, Background)> {
+pub fn with_disk(mount: &str, flags: &str) -> Option<(Cluster, Background)> {
     let cluster = Cluster::start(&["--stores=1", "--workers=0", "--partitions=1"]);
     let folders = ["scratch", "pool"].map(|name| cluster.path(name));
     folders.iter().for_each(|folder| fs::create_dir(folder).unwrap());
@@ -88,6 +88,32 @@ fn an_output_that_the_disk_has_lost_is_not_saved() {
             error(&cluster, "job", "it")
         );
     }
+}
+
+#[test]
+fn a_job_that_may_run_only_once_does_not_run_again_for_a_neighbours_lost_write() {
+    let Some((cluster, worker)) = with_disk(THIN, "") else { return };
+    let [pool, scratch] =
+        ["pool", "scratch"].map(|it| format!("/proc/{}/root{}", worker.0.id(), cluster.path(it)));
+    cluster.run(&["slurm-commands", &cluster.path("bin")]).ok();
+    fs::create_dir(cluster.path("work")).unwrap();
+    let shell = |script: &str| {
+        let mut command = Command::new("sh");
+        command.args(["-c", script]).current_dir(cluster.path("work"));
+        Outcome::of(command.env("TABLESTACK_CLUSTER", cluster.path("access.toml")), &[]).text()
+    };
+    shell("../bin/sbatch --no-requeue --wrap 'echo ran >> runs; until [ -e go ]; do sleep 0.01; done'");
+    eventually("the job has begun", || shell("cat runs") == "ran\n");
+    let _sound = cluster.start_worker(&["--name=sound"]);
+    eventually("another worker has come", || {
+        query(&cluster, "select 1 from workers where node = 'sound'") != json!([])
+    });
+    shell(&format!("cat /dev/zero > {pool}/neighbour; yes | head -c 8000000 > {scratch}/other"));
+    shell(&format!("{}; touch go", lose(&format!("{scratch}/other"), &pool)));
+    let state = || shell("../bin/sacct -nP -j 1 -o state");
+    eventually("the job has ended", || !["RUNNING\n", "PENDING\n"].contains(&&*state()));
+    assert_eq!(shell("cat runs"), "ran\n");
+    assert!(query(&cluster, "select error from attempts").to_string().contains("has lost a write"));
 }
 
 #[test]
