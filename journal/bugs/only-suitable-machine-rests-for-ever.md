@@ -6,7 +6,7 @@
 
 **Cause.** A worker gave its tasks up without knowing whether any other would take them.
 
-**Fix.** A task that comes back to it after the rest shows that none would. It then heeds no verdict for five minutes. That needs no list of what makes a machine special.
+**Fix.** It comes back to the partition of a task that it gave up. If it gets such a task again, none would. It then heeds no verdict for five minutes. That needs no list of what makes a machine special.
 
 **Test.** `a_slow_machine_rests_only_once_if_no_other_suits_its_tasks` in `crates/testing/sim/src/stories/sickness.rs`.
 

@@ -102,6 +102,8 @@ impl<T: Task> Ledger<T> {
         self.review_rest(now);
         let tasks = Vec::from_iter(self.sessions.iter_mut().flat_map(|it| it.abandon_small_stakes(now)));
         let abandoned = tasks.len();
+        // It comes back to where those tasks are, and so learns whether another worker has taken them.
+        self.destination = tasks.first().map_or(self.destination, |&(partition, ..)| partition);
         self.rest.given_up.extend(tasks);
         if abandoned > 0 {
             let (worker, rest_s) = (self.name(), (end - now).as_secs());

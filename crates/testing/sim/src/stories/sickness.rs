@@ -7,12 +7,15 @@ use super::{tell_with, with_tcp};
 use crate::Scenario;
 use crate::sim::{Sim, os};
 use crate::workers::Workers;
+use futures::future::pending;
 use serde_json::{Value, json};
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::Client;
 use tablestack_client::submit::{Pace, submit};
+use tablestack_client::task::Owned;
 use tablestack_protocol::Name;
 use tablestack_protocol::cluster::Alert;
 use tablestack_protocol::exchange::{DrainWorker, SetAside};
@@ -20,6 +23,7 @@ use tablestack_protocol::jobs::{Job, JobState};
 use tablestack_scheduler::Presence;
 use tablestack_sim_core::faults::Workers as _;
 use tablestack_sim_core::world::Endpoint;
+use tablestack_worker::{Host, Outfit, Settings};
 use tokio::time::{sleep, timeout};
 
 const MACHINES: u32 = 8;
@@ -132,6 +136,44 @@ fn a_worker_that_rests_is_listed_and_leaves_when_it_is_drained() {
             assert_eq!(stays().2.presence, Presence::Left);
         };
         tokio::join!(biased; run(sim, &client, "job", pairs("job", 600)), drain);
+    });
+}
+
+#[test]
+fn a_slow_machine_rests_only_once_if_no_other_suits_its_tasks() {
+    tell_with(machines(4), async |sim, client| {
+        let workers = start(sim).await;
+        let (place, mut outfit) = (sim.new_process(), Outfit::default());
+        assert_eq!(place.machine(), workers.place(0).unwrap().machine());
+        workers.kill(0);
+        sleep(Duration::from_secs(10)).await;
+        outfit.equipment.labels.insert("only".into());
+        sim.world().network.links.set_speed(place.machine(), FULL_SPEED / 20);
+        let settings = Settings { outfits: vec![outfit], ..Settings::new("special", 4) };
+        let host = Host::new(sim.connect(place, Duration::from_secs(30)).await, settings);
+        let _special = Owned::spawn(host.worker(0).run(pending()));
+        let task = |id: u32| {
+            let writes = [json!({"path": format!("/special/{id}"), "bytes": 1_500_000})];
+            json!({"id": id.to_string(), "labels": ["only"], "sim": {"writes": writes}})
+        };
+        let special = run(sim, &client, "special", (0..12).map(task));
+        // The others show that it is slow. It is busy by then, and so gets none of their tasks.
+        let other = async {
+            sleep(Duration::from_secs(1)).await;
+            run(sim, &client, "other", pairs("other", 1500)).await
+        };
+        let both = async { tokio::join!(biased; special, other) };
+        let mut rests = BTreeSet::new();
+        let count_rests = async {
+            loop {
+                sleep(Duration::from_secs(1)).await;
+                let world = sim.world();
+                let sessions = world.work_databases().flat_map(|it| os(it).scheduler.sessions.iter());
+                rests.extend(sessions.filter(|(_, session)| session.rests).map(|&(id, _)| id));
+            }
+        };
+        tokio::select! { biased; _ = both => {}, () = count_rests => {} }
+        assert_eq!(rests.len(), 1);
     });
 }
 

@@ -43,6 +43,19 @@ async fn assert_no_verdict(sim: &Sim, client: &Client, trouble: impl AsyncFn()) 
 }
 
 #[test]
+fn machines_of_a_half_and_a_third_of_the_speed_and_one_that_is_starved_of_cores_are_sound() {
+    tell_with(machines(4), async |sim, client| {
+        let workers = start(sim).await;
+        for (number, slower, stolen_percent) in [(0, 6, 65), (3, 3, 0), (5, 2, 0)] {
+            let (machine, links) = (workers.place(number).unwrap().machine(), &mut sim.world().network.links);
+            links.set_speed(machine.clone(), FULL_SPEED / slower);
+            links.set_stolen_percent(machine, stolen_percent);
+        }
+        assert_no_verdict(sim, &client, async || sleep(SECOND).await).await;
+    });
+}
+
+#[test]
 fn a_machine_that_stalls_again_and_again_is_sound() {
     tell_with(machines(4), async |sim, client| {
         let workers = start(sim).await;
