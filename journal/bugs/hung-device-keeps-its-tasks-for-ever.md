@@ -10,5 +10,6 @@
 A process that the worker may not kill is still waited for.
 
 **Test.** `a_program_whose_device_hangs_goes_to_another_machine`, and [that of the stuck program's child](hung-scratch-leaves-a-child-running.md). The tester's job now ends after 25 s.
+**The first test is run only by hand**, with `--ignored`. It passed alone. In four copies side by side the jobs moved too, but the tests' own commands then hung until the devices woke: their page faults waited in Linux's compaction of memory, for buffers of the hung device. That can strike any process on the machine.
 
 **Cost.** A worker that runs a program for over 2 s writes a page to its scratch disk every 2 s, and once after each failure.

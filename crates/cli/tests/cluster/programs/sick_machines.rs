@@ -97,6 +97,43 @@ fn beside_a_hung_disk_a_job_ends_and_another_can_be_cancelled() {
     assert_eq!(cluster.report("cancelled").unwrap()["state"], "cancelled");
 }
 
+fn state_of(id: &str) -> Option<char> {
+    fs::read_to_string(format!("/proc/{id}/stat")).ok()?.rsplit(") ").next()?.chars().next()
+}
+
+#[test]
+#[ignore = "a hung device stalls any process for which Linux compacts memory"]
+fn a_program_whose_device_hangs_goes_to_another_machine() {
+    let on_frozen_image = "truncate -s 200M $1/image; mkfs.ext4 -q $1/image; mount -o loop $1/image $2";
+    let Some((cluster, sick)) = with_disk(&format!("{on_frozen_image}; {EXT4}"), "--slots=1") else { return };
+    begin(&cluster, "job", "echo result > out; sync out");
+    let _sound = start_sound(&cluster);
+    let _frost = Frost::on(&sick, &cluster.path("pool"));
+    go(&cluster);
+    assert_done_on_sound(&cluster, "job");
+    assert_machine_is_blamed(&cluster, "scratch disk has hung");
+}
+
+#[test]
+fn a_cancellation_ends_the_children_of_a_program_that_waits_for_a_shared_folder() {
+    let mount = "truncate -s 100M $1/image; mkfs.ext4 -q $1/image; mount -o loop $1/image $2";
+    let Some((cluster, sick)) = with_disk(mount, "--slots=1") else { return };
+    let (pool, child) = (cluster.path("pool"), cluster.path("gates/child"));
+    let program =
+        begin(&cluster, "job", &format!("setsid sleep 600 & echo $! > {child}; echo > {pool}/file"));
+    let _frost = Frost::on(&sick, &pool);
+    go(&cluster);
+    let child = || fs::read_to_string(&child).unwrap_or_default();
+    let has_own_session =
+        || fs::read(format!("/proc/{}/comm", child().trim())).is_ok_and(|it| it == b"sleep\n");
+    eventually("the program waits for the disk", || has_own_session() && state_of(&program) == Some('D'));
+
+    let mut cancel = Background::start(cluster.command(&["job", "cancel", "job"]).stdout(Stdio::null()));
+    eventually("the cancellation returns", || cancel.0.try_wait().unwrap().is_some());
+    assert!(cancel.0.wait().unwrap().success());
+    assert_eq!([&program, child().trim()].map(state_of), [Some('D'), Some('Z')]);
+}
+
 #[test]
 fn a_program_whose_disk_begins_to_fail_is_not_blamed() {
     let Some((cluster, sick)) = with_disk(EXT4, "--slots=1") else { return };
