@@ -1,6 +1,6 @@
 # A blind worker's trials hold up the end of a job
 
-**Found by** the simulator's story of a worker that cannot fetch. Its author [loosened the story](../changed-tests.md#looser-1), and another model traced it.
+**Found by** the simulator's story of a worker that cannot fetch. Its author [loosened the story](../changed-tests.md#the-changes-from-58d79661-to-ab653df7), and another model traced it.
 
 **How it showed.** A job of 40 s took 70. The worker was set aside after 19 s, and then got a trial task each second. It had eleven when the others ran out of work.
 
