@@ -343,7 +343,12 @@ impl Leader {
             batch.push(Queued::own(&trim));
         }
         let blobs = calls::join_blobs(&batch);
-        let held = self.followers.shortage(cx).is_some_and(|shortage| shortage.severe);
+        let severe = self.followers.shortage(cx).filter(|shortage| shortage.severe);
+        let held = severe.is_some();
+        // A delta has each changed page in memory several times, on the leader and on its followers.
+        if severe.is_some_and(|shortage| !shortage.is_of_disk()) {
+            self.deltas.stop(cx);
+        }
         let room = self.followers.room(cx);
         self.deltas.weigh(cx, &batch, room.map(|room| room.now));
         let body = Body {

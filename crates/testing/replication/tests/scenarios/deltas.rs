@@ -5,8 +5,9 @@ use crate::{A, B, C, HOME};
 use tablestack_engine::Room;
 use tablestack_kernel::Os;
 use tablestack_protocol::NodeId;
+use tablestack_protocol::cluster::Resource;
 use tablestack_protocol::files::{FileOp, Transact};
-use tablestack_replica::Config;
+use tablestack_replica::{Config, Shortage};
 
 /// Any call makes a partition of this cluster busy.
 fn cluster() -> Cluster {
@@ -85,6 +86,19 @@ fn a_delta_in_many_parts_is_taken_whole() {
     assert!((4..=6).contains(&keep_busy(&mut cluster, &mut words, 8.0, B)));
     cluster.run(seconds(4.5));
     assert!(agree(&mut cluster));
+}
+
+#[test]
+fn there_are_no_deltas_while_a_store_has_next_to_no_memory() {
+    let (mut cluster, mut words) = (cluster(), Vec::new());
+    keep_busy(&mut cluster, &mut words, 3.2, B);
+    cluster.replica_thread(C).set_shortage(Some(Shortage { severe: true, of: Resource::Memory, node: C }));
+    cluster.run(seconds(0.5));
+    cluster.replica_thread(C).set_shortage(None);
+    cluster.run(seconds(0.2));
+    assert!(keep_busy(&mut cluster, &mut words, 2.0, B) > 20);
+    keep_busy(&mut cluster, &mut words, 4.0, B);
+    assert!(keep_busy(&mut cluster, &mut words, 3.0, B) <= 5);
 }
 
 #[test]
