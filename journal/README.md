@@ -300,5 +300,6 @@ These tell what a trial found, and link to the decisions that followed.
 | Release 0.2 [on one machine](runs/release-on-one-machine.md), and [on separate machines](runs/release-on-machines.md) | Every run behind that release's benchmarks |
 | [Release 0.3 on one machine](runs/release-0.3-on-one-machine.md) | Real tasks beside their peers, the rate run and the builds; and runs of calls on one partition, which lost |
 | [Release 0.3 on separate machines](runs/release-0.3-on-machines.md) | The true bytes, the bad night and sixteen stores |
+| [Nights in a row](runs/nights-in-a-row.md) | Thirty small nights and three larger ones under tight memory limits, with nothing removed |
 | [The true bytes on separate machines](runs/true-bytes-on-machines.md) | Format 15 against `e2210dd9`: the roofline, where the time goes, a slow link, power cuts and 240 machines |
 | [Format 15 on one machine](runs/format-15-on-one-machine.md) | The night, its shapes, programs and functions, against `e2210dd9`, `xargs` and Ray |

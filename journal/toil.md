@@ -68,4 +68,4 @@ Memory rose with the mail that was *saved*, which more checkpoints made worse. A
 
 - A call is never cut. A chunk of a shuffled job takes 60 to 100 ms however much its entry is eased, and a plan of a million reads about a second.
 - Followers run eased entries beside the leaders, and may have more to unpack than those had.
-- A delta's base and a checkpoint keep pages that a sweep has packed since, so a store that thrashes can still pass its limit by 40%.
+- A delta's base and a checkpoint keep pages that a sweep has packed since, so a store that thrashes can still pass its limit by 40%. Since then, [deltas stop in a severe shortage](bugs/wide-senders-double-a-stores-memory.md).

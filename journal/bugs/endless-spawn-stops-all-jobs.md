@@ -6,4 +6,7 @@
 
 **Cause,** as read at that commit. `db/store/src/pressure.rs` refuses everybody alike, and nothing bounds one job's waiting tasks. Stop the job that has grown most.
 
-**Not fixed** as far as its script shows. **A fix, not yet tried with the script.** Each entry says how much disk is left. If a task spawns while its job's unfinished tasks take more than that, the job's remaining tasks fail. `a_job_that_spawns_while_its_tasks_take_more_disk_than_is_left_fails` tests the rule, but nothing yet shows that it acts early enough on a small disk. [The script](../../../checks/known/assorted/endless-spawn-stops-all-jobs.py) shows it.
+**Fix.** Each entry says how much disk is left. If a task spawns while its job's unfinished tasks take more than that, and [they go on growing](one-full-disk-fails-a-spawning-job.md), the job's remaining tasks fail.
+The script then passed twice on a debug build: other jobs ran throughout. In the first run the free disk was lowest at 1,100 MiB, of the samples taken every five seconds, where the reserve is 1,024.
+
+**Test.** `a_spawning_job_fails_if_it_goes_on_growing_while_its_tasks_take_more_disk_than_is_left`. Its first form passed only after other tests had agreed on format 15.

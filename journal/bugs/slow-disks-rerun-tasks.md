@@ -27,3 +27,11 @@ So the lease would have to last 7.4 s or more, and the slowest reassignment woul
 | Renewing by a read | It needs no sync, but it needs a leader, and most of the time goes by without one |
 | Renewing on the word of a majority that its logs have no later tick | This might do. But a replica outside that majority can have later ticks, and win the election. So it needs a new promise in the protocol of elections, and a flaw there would let two attempts run at once |
 | Asking for votes while the candidate's own ballot is being saved | It saves one sync, of the three that are too many |
+
+Three more were worked out on paper later, in search of one rule for stores that are away or slow. None was built.
+
+| way | why not |
+| --- | --- |
+| A majority says how many ticks its logs have, and the worker adds what a leader may have in flight | That is ten entries, a pause of 12 ticks and an interregnum of 12. With the 20 to 30 ticks since the last answered renewal, nothing of the lease is left |
+| After an outage every lease lasts some seconds more, and a majority tells the worker that there is one | The worker must hear of it within 1.7 s, so an ordinary failover would nearly count. The extension must cover 4 s. A dead worker's tasks would then wait over 10 s, and repeated elections could prolong that |
+| A worker whose round trips are slow asks for a longer lease | It needs about 9.4 s here, and the expiry's own commit takes up to 2 s more. That breaks the 10 s even when no leader dies |

@@ -9,4 +9,15 @@ Another script gave the stores and the workers four cores each, at a high priori
 
 **Likely cause.** Each worker opens up to seven connections at once, and the handshakes outlast its session.
 
-**Not fixed.** [Eight quiet cores survive it](../../without-partition-0.md), but nothing prevents the storm. A process's workers would have to share their connections.
+**Not fixed** on cores that are far overloaded. **Narrowed.** [Eight quiet cores already survived it](../../without-partition-0.md). Most reruns came of sessions that a leader ended while their workers still waited to shake hands.
+So for a minute after a partition's cold start, only one tick of five counts while 32 or more handshakes are under way at its leader's store. `leases_outlast_a_crowd_of_handshakes_only_after_all_stores_have_restarted` tests that.
+A dead worker's tasks wait longer only then, and at most five times as long. To count no ticks at all would let strangers' idle sockets stop a partition's timers.
+
+| tasks that ran again, with other programs on the same four cores | before | after |
+| --- | --- | --- |
+| debug builds in turn, at a load of over 400 on 32 cores | 21,184 | 157, 0 |
+| debug builds, at a load of about 200 | 1,064 | 0 |
+| release builds, at different times and loads | 5,703 | 8,301, 10,603, 0 |
+
+The two bad runs with the change had no control and were not traced. A worker gives up its held tasks after 15 s without an answer, which may be their cause.
+Nothing prevents the storm itself, and a program still ends after 4.7 s without a renewal.
