@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 /// Another worker of the machine may make the new folder, so each looks this often.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+const LOOKS_IN_A_CLEANING: u32 = 20;
 const GONE_WITHIN: Duration = Duration::from_secs(5);
 
 type Keepers = Vec<(Weak<Timer>, Option<Identity>)>;
@@ -50,6 +51,18 @@ impl Covered {
             uncovered.inspect(|timer| timer.expire()).collect()
         };
         spawn_blocking(end).await.unwrap_or_default()
+    }
+
+    /// Whether a program that has lost its folder has failed of a cleaning. That deletes the covered folder last.
+    pub async fn will_end(self: &Arc<Self>, timer: &Timer) -> bool {
+        for _ in 0..LOOKS_IN_A_CLEANING {
+            self.end_uncovered().await;
+            if timer.has_expired() {
+                return true;
+            }
+            sleep(LOOK_EVERY).await;
+        }
+        false
     }
 }
 

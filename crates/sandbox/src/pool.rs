@@ -464,6 +464,10 @@ impl Hired {
     async fn await_program(&mut self, request: Request) -> Result<Ended, SandboxError> {
         let has_outputs = matches!(request, Request::Run(_));
         let (ended, room): (Ended, Room) = self.ask(request).await?;
+        let is_of_realm = self.keeper()?.place.share.is_some();
+        if ended.lacked_room && is_of_realm && self.pool.covered.will_end(&self.timer).await {
+            return Err(SandboxError::Interrupted);
+        }
         self.is_cramped = room.is_short(self.pool.most_room.fetch_max(room.before, Relaxed));
         // A shell passes on the signal that ended its command as a code.
         let by_signal = matches!(ended.exit, Exit::Signal(_) | Exit::Code(129..));

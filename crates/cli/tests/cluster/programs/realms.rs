@@ -3,7 +3,8 @@
 use super::credentials::{can_confine, start_confined_worker};
 use super::{log, script};
 use crate::driving::Background;
-use crate::harness::{Cluster, eventually, report_untested};
+use crate::harness::{Cluster, eventually, is_running, report_untested};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::fs;
 use std::path::Path;
@@ -11,7 +12,7 @@ use std::path::Path;
 const SEARCH: &str = "cd /; grep -rls hush $SCRATCH";
 
 struct Lab {
-    _worker: Background,
+    worker: Background,
     cluster: Cluster,
 }
 
@@ -24,7 +25,7 @@ impl Lab {
         let cluster = Cluster::with_teams(&["--workers=0", "--partitions=1"]);
         cluster.put("/vision/large", &b"hush\n".repeat(1 << 20));
         ["scratch", "notes"].iter().for_each(|it| fs::create_dir(cluster.path(it)).unwrap());
-        Lab { _worker: start(&cluster, &["--slots=3", "--scratch", &cluster.path("scratch")]), cluster }
+        Lab { worker: start(&cluster, &["--slots=3", "--scratch", &cluster.path("scratch")]), cluster }
     }
 
     fn submit(&self, who: &str, job: &str, text: &str, inputs: Value) {
@@ -107,4 +108,28 @@ fn a_task_that_began_before_the_clusters_first_directory_is_hidden_from_later_on
         assert_eq!(lab.printed_by("running"), "hush\n");
         assert_eq!(lab.cluster.session().query("select max(attempts) from tasks"), "1");
     }
+}
+
+#[test]
+fn a_program_that_fails_of_a_cleaning_starts_again() {
+    if !can_confine() {
+        return report_untested("user namespaces and Landlock");
+    }
+    let lab = Lab::start();
+    lab.cluster.close("vision");
+    let work = "[ -e $NOTES/began ] && exit; echo $$ > $NOTES/id; mv $NOTES/id $NOTES/began; \
+                until [ -e $NOTES/go ]; do sleep 0.05; done; exit 1";
+    lab.submit("ann", "busy", work, json!({}));
+    lab.await_note("began");
+    let id = fs::read_to_string(lab.cluster.path("notes/began")).unwrap().trim().parse().unwrap();
+    // The program fails before the worker can notice the cleaning.
+    let worker = Pid::from_child(&lab.worker.0);
+    kill_process(worker, Signal::STOP).unwrap();
+    for entry in fs::read_dir(lab.cluster.path("scratch")).unwrap() {
+        fs::remove_dir_all(entry.unwrap().path()).unwrap();
+    }
+    fs::write(lab.cluster.path("notes/go"), "").unwrap();
+    eventually("the program has failed", || !is_running(id));
+    kill_process(worker, Signal::CONT).unwrap();
+    lab.printed_by("busy");
 }
