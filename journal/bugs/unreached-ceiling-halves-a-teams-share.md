@@ -6,6 +6,6 @@
 
 **Cause,** as read at that commit. `crates/os/jobs/src/allowances.rs:13,49`: the whole ceiling lies on one or two partitions and moves every 3 s, while the other team's tasks fill the workers at the other fourteen. Divide by demand while a team is far below its ceiling, and move an allowance only when it is not being used.
 
-**Fix.** That cause was only a part: with allowances that stayed, the team still held 23.5 slots. The slots came free where it had no allowance. They now go to where it has one, while it is behind: [Ceilings that follow use](../ceilings-follow-use.md). The teams then held 44.6 and 15.3 slots.
+**Fix.** That cause was only a part: with allowances that stayed, the team still held 23.5 slots. The slots came free where it had no allowance. They now go to where it has one, while it is behind: [Ceilings that follow use](../ceilings-follow-use.md). The teams then held 44.6 and 15.3 slots. [Reserved tasks still count against the ceiling](open/short-tasks-use-little-of-a-teams-ceiling.md), which matters for short tasks.
 
 **Test.** The scenario `ceilings::a_ceiling_above_a_teams_share_costs_it_nothing`.

@@ -16,3 +16,5 @@ With a worker, it ran 5 or 6 tasks and had the rest in the reserve, where they c
 
 **Not fixed.** [Larger allowances](../../shares-of-slot-time.md#ceilings-on-slots) helped little. Partitions that have waited equally long no longer split the allowance, and one run after that still gave only 2.8.
 With [allowances that follow use](../../ceilings-follow-use.md) it held 2.6, on a debug build at a load of 300. The allowances then stayed, and mostly had workers. The second cause is left: about two thirds of the team's leases lay in reserves.
+
+The same cause can cost a team below its ceiling its share. In the kernel's scenario, with reserves as large as the workers, a team with a ceiling of 15 held 5.4 of 16 slots, and without reserves its 12.

@@ -76,11 +76,17 @@ fn a_teams_tasks_run_at_no_higher_priority_than_its_ceiling() {
 
 #[test]
 fn a_ceiling_above_a_teams_share_costs_it_nothing() {
-    let mut cluster = Cluster::new(0);
-    cluster.team(SetTeam { weight: Some(3), ..capped(SLOTS - 1) }, &[1]);
-    cluster.job(1, BOTH, 1, 10);
-    cluster.job(2, BOTH, 1, 10);
-    cluster.shares_are(&[0.75, 0.25]);
+    for memory_mb in [0, 1] {
+        let mut cluster = Cluster::with_memory(0, 100);
+        cluster.team(SetTeam { weight: Some(3), ..capped(SLOTS - 1) }, &[1]);
+        cluster.crew.memory_mb = memory_mb;
+        cluster.job(1, BOTH, 1, 10);
+        cluster.crew.memory_mb = 0;
+        cluster.job(2, BOTH, 1, 10);
+        // The other job fills the slots before the first allowance comes, and the team then makes up for that.
+        cluster.run(60);
+        cluster.shares_are(&[0.75, 0.25]);
+    }
 }
 
 #[test]

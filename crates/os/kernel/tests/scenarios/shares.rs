@@ -25,8 +25,12 @@ pub struct Cluster {
 impl Cluster {
     /// Eight workers, with reserves of this size.
     pub fn new(reserve: u32) -> Cluster {
+        Cluster::with_memory(reserve, 0)
+    }
+
+    pub fn with_memory(reserve: u32, memory_mb: u32) -> Cluster {
         let mut crew = Crew::new();
-        crew.hears_map = true;
+        (crew.hears_map, crew.memory_mb) = (true, memory_mb);
         (0..8).for_each(|hand| _ = crew.hire(BOTH[hand % 2], SLOTS / 8, reserve));
         Cluster { crew, now: 0, lengths: BTreeMap::new(), ends: BTreeMap::new() }
     }

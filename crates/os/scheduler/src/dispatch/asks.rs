@@ -1,8 +1,8 @@
 //! What a partition asks of its teams' ceilings on slots.
 //!
 //! An allowance that lies unused is lost to the team's other tasks. Any free slot will do for a plain task, so those ask for
-//! all that they could take. Wide tasks, and those with needs, may fit no worker. They ask for one more task, and for more only
-//! while they start. If that one has had its allowance for a second and no worker has come, they *rest*, and get only what
+//! all that they could take. Wide tasks, and those with needs, may fit no worker. They ask for one task, and for more only
+//! while they start. If they have had an allowance for a second and no worker has come, they *rest*, and get only what
 //! nobody else wants.
 
 use crate::tables::{Footprint, Part, QueueKey, Scheduler, Session, Stall};
@@ -11,13 +11,11 @@ use std::mem;
 use tablestack_jobs::{Ask, JobUse, Urgency};
 use tablestack_protocol::{JobId, Name, codec};
 
-/// Tasks that have left their allowance unused for so many reports ask for one task only.
-const SLOW_REPORTS: u32 = 2;
-/// After so many, they rest.
+/// Tasks that have left their allowance unused for so many reports ask for one task only, or rest.
 const STALLED_REPORTS: u32 = 5;
 /// A rest lasts for the first of these, and for the task's part of the ceiling times the second, since its next try takes that part.
 const REST_TICKS: (u64, u64) = (30, 600);
-/// While they start, they ask for so many times what their job holds.
+/// Resources may be few, so tasks that need any ask for at most so many times what their job holds.
 const GROWTH: u64 = 3;
 
 fn is_plain(head: QueueKey) -> bool {
@@ -38,7 +36,8 @@ impl Scheduler {
         let mut usable = 0;
         for it in uses {
             let Some(part) = self.parts.get(&it.job).and_then(|part| part.open()) else { continue };
-            it.asks.extend(part.capped_heads().flat_map(|head| self.asks_of(part, head)));
+            let job = it.job;
+            it.asks.extend(part.capped_heads().flat_map(|head| self.asks_of(job, part, head)));
             let awake = it.asks.iter().filter(|ask| ask.urgency != Urgency::Resting);
             let held = part.steering.terms.max_slots.map_or(0, |_| it.busy + it.reserved);
             usable += held + awake.map(|ask| ask.slots).sum::<u64>();
@@ -46,7 +45,7 @@ impl Scheduler {
         self.sharing.usable_slots = Some(usable);
     }
 
-    fn asks_of(&self, part: &Part, head: QueueKey) -> Vec<Ask> {
+    fn asks_of(&self, job: JobId, part: &Part, head: QueueKey) -> Vec<Ask> {
         let (width, own) = (head.slots, head.priority.0);
         let levels = part.levels.plain().filter(|&(priority, _)| priority <= own);
         if is_plain(head) {
@@ -54,11 +53,17 @@ impl Scheduler {
             return levels.map(ask).collect();
         }
         let stall = self.sharing.stalls.get(&(part.steering.team.clone(), head.footprint()));
-        let Stall { reports, rests_until, .. } = stall.copied().unwrap_or_default();
+        let Stall { has_started, reports, rests_until, .. } = stall.copied().unwrap_or_default();
         let queued =
             if head.class.has_needs() { part.levels.with_needs() } else { levels.map(|it| it.1).sum() };
-        let held = if reports < SLOW_REPORTS { part.busy_slots + part.reserved_slots } else { 0 };
-        let tasks = queued.min(1 + GROWTH * held / u64::from(width.max(1)));
+        let needs_resources = || !self.needs_at(job, head).amounts.resources.is_empty();
+        let tasks = match has_started && reports < STALLED_REPORTS {
+            true if needs_resources() => {
+                queued.min(1 + GROWTH * (part.busy_slots + part.reserved_slots) / u64::from(width.max(1)))
+            }
+            true => queued,
+            false => 1,
+        };
         let urgency = if rests_until.is_some() { Urgency::Resting } else { Urgency::Priority(own) };
         vec![Ask { urgency, slots: tasks * u64::from(width), width }]
     }
@@ -79,7 +84,10 @@ impl Scheduler {
             let mut stall = match before.get(&key).filter(lasts) {
                 Some(&stall) if self.room_of_team(part) < head.slots.into() => stall,
                 Some(&stall) => Stall { reports: stall.reports.saturating_add(1), ..stall },
-                None => Stall { heads, ..Stall::default() },
+                None => {
+                    let has_started = before.get(&key).is_some_and(|it| it.heads != heads);
+                    Stall { heads, has_started, ..Stall::default() }
+                }
             };
             if stall.reports >= STALLED_REPORTS
                 && stall.rests_until.is_none()

@@ -109,7 +109,7 @@ impl Scheduler {
 
     /// The other partitions' wants for tasks with needs. The last goes first.
     pub(super) fn rivals(&self, ticks: u64) -> Vec<Request> {
-        let requests = self.balancer.requests.iter();
+        let requests = self.balancer.requests.iter().filter(|it| !it.want.is_for_allowance);
         let mut rivals =
             Vec::from_iter(requests.filter(|it| !it.want.needs.is_empty() && it.is_live(ticks)).cloned());
         rivals.sort_by_key(|rival| (rival.want.priority, rival.want.waited, Reverse(rival.from)));

@@ -15,12 +15,13 @@
 //! A team with a ceiling can use slots only where it has an allowance. So while it is behind, its wants for that go before
 //! the other teams' tasks of their priority too.
 
-use super::pool::{Dispatch, Offer};
+use super::pool::{Dispatch, Offer, Shortage};
 use super::turns::Queue;
 use crate::messages::notify;
 use crate::tables::{Request, Scheduler};
 use std::mem;
 use tablestack_engine::Txn;
+use tablestack_protocol::resources::Needs;
 use tablestack_protocol::{PartitionId, SessionId};
 
 impl Scheduler {
@@ -50,7 +51,8 @@ impl Scheduler {
         requests.retain_mut(|request| {
             if goes_first(request) && request.is_live(txn.ticks()) {
                 let width = request.want.width;
-                dispatch.promise_to(request, self.worth_of_a_worker(txn), |id| {
+                let has_room = |shortage: &Shortage, id, needs: &Needs| self.has_room(shortage, id, needs);
+                dispatch.promise_to(request, self.worth_of_a_worker(txn), has_room, |id| {
                     self.sessions.get(&id).map_or(width, |it| it.slots_to_keep(width))
                 });
             }
@@ -87,10 +89,15 @@ impl Dispatch {
         &mut self,
         Request { from, want, .. }: &mut Request,
         worth: u64,
+        has_room: impl Fn(&Shortage, SessionId, &Needs) -> bool,
         slots_to_keep: impl Fn(SessionId) -> u32,
     ) {
         while want.slots > 0 {
-            let helps = |offer: &Offer| offer.may_be_claimed(want.width) && offer.free > want.gathered;
+            let helps = |offer: &Offer| {
+                offer.may_be_claimed(want.width)
+                    && offer.free > want.gathered
+                    && has_room(&self.shortage, offer.session, &want.needs)
+            };
             let Some(emptiest) = self.pool.iter().position(helps) else { break };
             let offer = &mut self.pool[emptiest];
             offer.is_promised = true;

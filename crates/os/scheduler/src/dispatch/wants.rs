@@ -8,7 +8,6 @@ use super::pool::Shortage;
 use super::turns::Queue;
 use crate::tables::{Need, QueueKey, Scheduler, SearchId, Want};
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use tablestack_engine::System;
 use tablestack_protocol::resources::Needs;
 
@@ -58,17 +57,28 @@ impl Scheduler {
 
     /// A team with a ceiling cannot take its share wherever a slot comes free, so [the slots come here](super::urgent).
     fn wants_of_allowances(&self, system: &System, shortage: &Shortage) -> Vec<Want> {
-        let mut wants = BTreeMap::new();
-        for queue in shortage.queues.iter().filter(|queue| queue.width() == 1 && !queue.has_needs()) {
-            let part = self.parts.get(&queue.job).filter(|part| part.steering.terms.max_slots.is_some());
-            let Some(part) = part else { continue };
-            wants.entry(&part.steering.team).or_insert_with(|| {
-                let slots = self.room_of_team(part).min(part.queued() as u64);
-                let want = self.want(system, 1, slots, queue.priority());
-                Want { standing: self.standing_of(queue.job), is_for_allowance: true, ..want }
-            });
-        }
-        wants.into_values().filter(|want| want.slots > 0 && want.standing.is_some()).collect()
+        let is_capped = |queue: &&Queue| {
+            self.parts.get(&queue.job).is_some_and(|part| part.steering.terms.max_slots.is_some())
+        };
+        let mut queues = Vec::from_iter(shortage.queues.iter().filter(is_capped));
+        queues.sort_by_key(|queue| queue.head.footprint());
+        queues.dedup_by_key(|queue| {
+            (queue.head.footprint(), self.parts.get(&queue.job).map(|it| &it.steering.team))
+        });
+        let want = |queue: &Queue| {
+            let (part, width) = (self.parts.get(&queue.job)?, queue.width());
+            let slots = self.room_of_team(part).min(part.queued() as u64 * u64::from(width));
+            let want =
+                self.want_with(system, width, slots, queue.priority(), self.needs_at(queue.job, queue.head));
+            let standing = Some(self.standing_of(queue.job)?);
+            // A wide task gathers its slots on a worker that is here.
+            (slots >= width.into() && (width == 1 || want.has == 0)).then_some(Want {
+                standing,
+                is_for_allowance: true,
+                ..want
+            })
+        };
+        queues.into_iter().take(NEEDS_ASKED_FOR).filter_map(want).collect()
     }
 
     /// A want for each queue whose tasks have [needs](super::needs). If there are too many, half of the wants are for the

@@ -39,6 +39,8 @@ pub(crate) struct Sharing {
 pub(crate) struct Stall {
     /// A checksum of the first tasks, which changes when one starts.
     pub heads: u32,
+    /// Whether it has changed since they first waited, or last rested.
+    pub has_started: bool,
     /// At how many reports since then the team has had room for one.
     pub reports: u32,
     /// The tick until which they ask only for what nobody else wants.
