@@ -25,6 +25,7 @@ These leads [have been settled](leads-settled.md#who-may-get-in), or are known i
 
 | lead | what may happen |
 | --- | --- |
+| `many-jobs-read-little-locally` | Among [120 jobs on 240 machines](runs/true-bytes-on-machines.md#240-machines), 24% of the large reads were local. It was not traced. From reading: a job with a rival is placed on all partitions, and an input counts as near only while its writer stays at the reader's partition. |
 | `slow-store-link-costs-five-seconds` | One store's link at 20 Mbit/s took a bytes run from 5.5 s to 10.9, and one link that loses 5% of its packets to 7.7. Single runs, on eight machines in namespaces. |
 | `unwritten-room-stays` | Room that a holder has allocated, and that a crash left unwritten, is freed only with its volume. From reading. |
 | `repair-does-not-yield` | Twelve copies at once slowed their receivers' syncs to 60 to 250 ms, and [those gave their leaderships to one store](bad-night-on-machines.md#not-done). That file has four more leads. |

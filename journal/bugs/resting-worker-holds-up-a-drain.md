@@ -1,6 +1,6 @@
 # A resting worker cannot be drained, and makes a job invalid
 
-This also covers `resting-worker-makes-a-job-invalid`.
+This also covers `resting-worker-makes-a-job-invalid` and `resting-worker-gives-no-second-opinion`.
 
 **Found by** the model that wrote the rest, from reading, and by a model that tested it.
 

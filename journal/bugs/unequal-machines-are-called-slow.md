@@ -12,6 +12,6 @@ A holder was named for any two lags within 80 s, however quick it had been betwe
 
 **Fix.** A machine's or holder's best is compared with what others do at the same time. [The decision](../slow-machines.md#false-verdicts) has the rule.
 
-**Test.** The stories in `crates/testing/sim/src/stories/sickness/unequal.rs`, and the tests in `crates/db/driver/src/rates.rs`.
+**Test.** The stories in `crates/testing/sim/src/stories/sickness/unequal.rs`, and the tests in `crates/db/driver/src/rates.rs`. With the old rules put back, the four stories of sound machines fail. Both testers' scripts pass, once each. The 240 machines were not run again.
 
 **Cost.** A link that was quick before is found slow after 6.4 s, not 1.6, and so attempts of up to 10 s are given up, not 5. A slow machine that works alone is not found. Partition 0 takes about 100 more calls a second while a large cluster moves blocks.
