@@ -118,3 +118,19 @@ def test_an_earlier_job_does_not_win_between_a_rename_behind_a_link_and_its_comm
             eventually(lambda: gate.unlink(missing_ok=True) or bare.sql(state) != [["running"]])
             bare("job", "wait", new)
     assert disk.get("run7/x") == b"new\n"
+
+
+def test_a_reader_fails_between_a_later_rename_behind_a_link_and_its_commit(bare, disk, tmp_path):
+    (disk.path / "run7").mkdir()
+    (disk.path / "latest").symlink_to("run7")
+    wait = task("wait", f"touch {tmp_path}/began; until [ -e {tmp_path}/go ]; do sleep 0.05; done")
+    read = task("r", "true", {"in": disk / "run7/x"}, after=["w", "wait"])
+    write, gate = task("w", "echo old >out", outputs={"out": disk / "run7/x"}), tmp_path / "renamed"
+    with worker_of(bare, disk.path, "--slots=1"):
+        old = submit(bare, [write, wait | {"after": ["w>export"]}, read])
+        eventually((tmp_path / "began").exists)
+        with holding_worker(bare, disk, tmp_path, "--slots=1", RENAMED_GATE=str(gate)):
+            submit(bare, [task("t", "echo new >out", outputs={"out": disk / "latest/x"})])
+            eventually(gate.exists)
+            (tmp_path / "go").touch()
+            assert "another job is exporting it" in bare("job", "wait", old, code=1)

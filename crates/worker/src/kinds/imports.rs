@@ -7,6 +7,7 @@
 use super::copies::{self, find_copy, require_not_lost};
 use super::input_folders::{InputFolder, Tree};
 use super::program_inputs::{Input, Item};
+use super::tickets::Ticket;
 use crate::attempt::{Attempt, AttemptError};
 use crate::outside::{Listing, Object, Outside, OutsideError};
 use crate::sandbox::{FOLDER_ITEMS, InputPiece, Printout, Sandbox};
@@ -246,8 +247,15 @@ async fn pin_one(attempt: &Attempt, name: String, url: Url) -> Result<InputFolde
     for (suffix, receipt) in
         exported.into_iter().filter(|it| items.get(&it.0).is_none_or(|it| it.made.is_none()))
     {
-        // Another job commits its copy before it exports. So if the receipt is still there, no job has changed the object.
+        // Another job commits its copy before it exports, or holds the ticket until then if it writes through a link.
+        // So if there is no ticket, and then the receipt is still there, no job has changed the object.
         let url = url.join(&suffix).map_err(OutsideError::Failed)?;
+        if let Some(object) = items.get(&suffix).and_then(|it| it.object.as_ref())
+            && Ticket::find(attempt, object.real.as_ref().unwrap_or(&url)).await?.is_some()
+        {
+            let why = format!("{url} has changed since this job's export, and another job is exporting it");
+            return Err(OutsideError::Failed(why).into());
+        }
         if find_copy(attempt, &url).await?.is_none_or(|now| now.inode != receipt.inode) {
             return Err(OutsideError::Changed(url).into());
         }
