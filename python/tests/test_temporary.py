@@ -117,3 +117,19 @@ def test_a_function_replaces_the_temporary_folder_of_a_failed_job(cluster, name,
     assert run("bc", "ls in >out") == ("failed" if skips else "done")
     assert skips or cluster.files.cat(f"/{name}/out") == b"b\nc\n"
     assert cluster.files.exists(f"/{name}/parts") == skips
+
+
+def test_a_takeover_spares_what_an_unrelated_job_is_given(cluster, name):
+    def pipeline(reader):
+        job, part = cluster.executor(reuse=True), f"/{name}/part"
+        writer = job.options(temporary=[part]).run(["touch", "out"], outputs={"out": part})
+        job.options(after=[writer]).run([reader], inputs={"in": part})
+        return job.wait().state
+
+    assert pipeline("false") == "failed"
+    other = cluster.executor(reuse=True, given=[f"/{name}/index"])
+    assert pipeline("true") == "done"
+    with cluster.executor() as job:
+        job.run(["touch", "out"], outputs={"out": f"/{name}/index"})
+    other.run(["true"], inputs={"in": f"/{name}/index"})
+    assert other.wait().state == "done"

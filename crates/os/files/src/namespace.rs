@@ -13,6 +13,7 @@ use std::sync::Arc;
 use tablestack_engine::{System, Txn};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::FileOp;
+use tablestack_protocol::remnants::is_given;
 use tablestack_protocol::{
     Inode, JobId, LeaseId, PartitionId, Path, SessionId, Since, TaskNumber, TaskRef, Time, path,
 };
@@ -82,6 +83,8 @@ pub struct Attempt<'a, D> {
     /// The first later job that has taken an output of its job for a temporary one. The path keeps no trace of that once
     /// the output is deleted, so the task may see no output of that job or a later one.
     pub lost_to: Option<JobId>,
+    /// It may see those at and below these paths all the same.
+    pub spared: &'a [Path],
     /// Whether its lineage is to be recorded.
     pub is_traced: bool,
     /// If its task will be done: the partition of each task that waits for it. They may be about to read its files.
@@ -161,6 +164,7 @@ impl Namespace<'_> {
             waits,
             reuse,
             lost_to,
+            spared,
             is_traced,
             dependants,
         } = attempt;
@@ -204,7 +208,8 @@ impl Namespace<'_> {
                     _ => Unapplied::Outdated(None),
                 });
             }
-            if let (None, Some(path), Some(taker)) = (&invalid, &plan.seen_after_loss, lost_to) {
+            let suspect = plan.seen_after_loss.iter().find(|path| !is_given(spared, path));
+            if let (None, Some(path), Some(taker)) = (&invalid, suspect, lost_to) {
                 invalid = Some(Unapplied::Objection(format!(
                     "it reads {}, which a later job has written, and may have replaced: job number {} has taken \
                      outputs of this job for temporary ones; submit this job anew",

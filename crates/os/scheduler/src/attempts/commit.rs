@@ -100,6 +100,12 @@ impl Scheduler {
                 || part.reuses && part.growth.is_in_use(),
             reuse,
             lost_to: self.lost_to(lease.job, part.reuses),
+            // A job that only may have lost an output is believed about its inputs.
+            spared: if part.given.is_empty() || self.lost_to(lease.job, false).is_some() {
+                &[]
+            } else {
+                &part.given
+            },
             is_traced: is_traced(cx.txn, pending, finished.outcome.as_ref()),
             dependants: is_done.then(|| pending.dependants_places(format)),
         };

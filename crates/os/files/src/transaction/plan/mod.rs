@@ -92,8 +92,8 @@ pub(crate) struct Plan<'a, 'p> {
     pub is_overtaken: bool,
     /// See [`Attempt::lost_to`](crate::Attempt::lost_to).
     pub lost_to: Option<JobId>,
-    /// An output of that job or a later one, which the task has seen.
-    pub seen_after_loss: Option<String>,
+    /// The outputs of that job or a later one, which the task has seen.
+    pub seen_after_loss: Vec<String>,
     /// See [`Sealed::may_be_partial`](tablestack_protocol::seals::Sealed::may_be_partial).
     pub may_be_partial: bool,
     changes: Changes,
@@ -152,7 +152,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             is_reading: false,
             is_overtaken: false,
             lost_to: None,
-            seen_after_loss: None,
+            seen_after_loss: Vec::new(),
             may_be_partial: false,
             steps: 0,
             left_out: 0,

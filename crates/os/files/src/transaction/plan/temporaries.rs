@@ -131,7 +131,7 @@ impl<'p> Plan<'_, 'p> {
     /// The task has seen this node.
     pub(super) fn note_if_after_loss(&mut self, path: &str, node: &Node) {
         if self.lost_to.is_some() && node.is_output() && node.writer().map(|(job, _)| job) >= self.lost_to {
-            self.seen_after_loss.get_or_insert_with(|| path.into());
+            self.seen_after_loss.push(path.into());
         }
     }
 
