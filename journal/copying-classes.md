@@ -54,9 +54,9 @@ The reach goes by the names in the code, so `getattr` with a computed name escap
 | Run the hook on the whole class | It would change the class's lists a second time, and wrap its methods twice |
 | Refuse a hook that takes keywords, or a class that is filed differently | A class that a task uses without its registry works today |
 | Send whole registries | They hold the module's own objects, and classes that cannot be pickled |
-| **Send the class's own entries, and a digest of the others** | Chosen, in `registries.py`. The hook still runs. Only what it files differently is replaced, and what cannot be is an error |
+| **Send the class's own entries, and a digest of the others** | Chosen, in `registries.py`. The hook still runs. Only what it files differently is replaced, and what cannot be fails the tasks whose code reaches that table |
 
-It finds the dicts, lists and sets that the hooks of the user's own modules name, up to 2,047 entries. It misses an installed package's registry, and one in a closure. Numbers and instances among the values are not compared.
+It finds the dicts, lists and sets that the hooks of the user's own modules name, up to 2,047 entries. It misses an installed package's registry, and one in a closure. Instances among the values are not compared, except dataclasses.
 A class that the call does not refer to does not travel, so it is in no registry of the task. The classes of `ctypes` and SQLAlchemy fail to load, with an error.
 
 ## Cost

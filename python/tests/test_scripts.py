@@ -79,6 +79,23 @@ class Filing(type):
     def __new__(meta, name, bases, body):
         TABLES[body.get("table")] = kind = super().__new__(meta, name, bases, body)
         return kind
+import re
+RANKED, HELP, MADE, LISTS = [], {}, {}, collections.defaultdict(list)
+class Ranked:
+    def __init_subclass__(cls, rank=0, key=None):
+        RANKED.append((rank, cls))
+        HELP[cls], MADE[key] = cls.__doc__, cls()
+class Checking(type):
+    def __init__(cls, name, bases, body): assert "run" in body or "name" not in body
+class Splitter:
+    def __init__(self): self.pattern, self.memo = re.compile(" "), {}
+    def split(self, text): return self.memo.setdefault(text, self.pattern.split(text))
+class Limits: __slots__ = ("most",)
+SPLITTER, LIMITS = Splitter(), Limits()
+LIMITS.most = 1
+def split(text): return SPLITTER.split(text), LISTS[text]
+class Scaled:
+    def __mul__(self, n): return LIMITS.most * n
 QUEUE = collections.deque()
 def queued(): return len(QUEUE)
 """
@@ -359,6 +376,18 @@ class Code(lab.Coded): PASS, FAIL = 1, 2
 class Reads(metaclass=lab.Filing): table = "reads"
 def work(): return lab.FIELDS[Row]["depth"] is Row.depth, Code.PASS, lab.CODES, Reads, lab.TABLES
 """,
+    "registries_of_which_a_task_uses_only_the_right_ones": """
+class Best(lab.Ranked, rank=9, key="best"): "It is the best."
+class Step(metaclass=lab.Checking):
+    name = "count"
+    def run(self): return 1
+def work(): return lab.RANKED, lab.HELP[Best], Step().run()
+""",
+    "imported_objects_that_reading_fills": """
+from lab import LISTS, SPLITTER
+LISTS["a"].append(1)
+def work(): return SPLITTER.split("a b"), lab.split("c d"), LISTS["a"]
+""",
     "tags_of_yaml": """
 import yaml
 class Run(yaml.YAMLObject): yaml_tag, yaml_loader = "!run", yaml.SafeLoader
@@ -422,6 +451,7 @@ REFUSED = {
     "from lab import HELD\nHELD['m'] = 1\ndef work(): lab.set_held(2); return HELD": "changed lab.HELD",
     "from lab import CONFIG, cutoffs\ndef work(it=CONFIG): CONFIG.cutoff = 2; return cutoffs()": "changed lab.CONFIG",
     "from lab import QUEUE\ndef work(): QUEUE.append(1); return lab.queued()": "changed lab.QUEUE",
+    "from lab import LIMITS\ndef work(): LIMITS.most = 2; return lab.Scaled() * 2": "changed lab.LIMITS",
     "class Mine(lab.Worded, word='mine'): pass\ndef work(): return Mine, lab.WORDS": "lab.WORDS would get other",
 }
 

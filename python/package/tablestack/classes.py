@@ -19,6 +19,7 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 from . import copies, registries
+from .uses import is_own_class
 
 # What loading an instance may call, in the order in which it is put in place.
 _FOR_INSTANCES = (
@@ -111,9 +112,12 @@ def _body(kind: type, attributes: dict[str, Any]) -> dict[str, Any]:
     has_hook = any("__init_subclass__" in vars(it) and not travels(it) for it in kind.__mro__[1:-1])
     # A metaclass that builds its classes would build on what it has built already.
     builds = any(vars(it).keys() & {"__new__", "__prepare__"} for it in metas)
-    if not builds and (has_hook or any("__init__" in vars(it) and not travels(it) for it in metas)):
+    # One of the user's own may take the data for a sign that the methods are there. `registries` serves that instead.
+    files = any("__init__" in vars(it) and not travels(it) and not is_own_class(it) for it in metas)
+    if not builds and (has_hook and not metas or files):
         names = [name for name in attributes if name[:2] != "__" and name != "_abc_impl"]
         body = {name: copy.deepcopy(attributes[name]) for name in names if _is_data(attributes[name])}
+        body |= {"__doc__": kind.__doc__} if type(own.get("__doc__")) is str else {}
     if "__slots__" in own:
         slots = [name for name, it in own.items() if _is_slot(kind, name, it)]
         if slots or "__dict__" not in own:

@@ -9,24 +9,20 @@ import functools
 import pickle
 import sys
 import zlib
+from collections import defaultdict
 from types import FunctionType, ModuleType
 from typing import Any
 
-from . import imported, randomness
+from . import imported, randomness, registries
 from .errors import Error
 from .uses import is_own_class, used_by
 
 # The methods that run without being named.
-_IMPLIED = (
-    "__init__",
-    "__post_init__",
-    "__call__",
-    "__enter__",
-    "__exit__",
-    "__getitem__",
-    "__iter__",
-    "__getattr__",
-)
+_IMPLIED = {name for kind in (int, list, set) for name in dir(kind) if name[:2] == "__"}
+_IMPLIED |= {
+    f"__{it}__" for it in ("post_init", "call", "enter", "exit", "next", "getattr", "matmul", "rmatmul")
+}
+_IMPLIED -= {"__init_subclass__", "__class__"}
 
 
 class _Checksum:
@@ -50,6 +46,14 @@ class _Pickler(pickle.Pickler):
         if kind.__name__ == "DataFrame" and kind.__module__.startswith("pandas"):
             columns = [(name, it.to_numpy().copy()) for name, it in item.items()]
             return list, (), (item.index.to_numpy().copy(), columns)
+        if kind.__name__ == "Series" and kind.__module__.startswith("pandas"):
+            return list, (), (item.index.to_numpy().copy(), item.to_numpy().copy())
+        if kind is defaultdict:
+            return (
+                list,
+                (),
+                {key: it for key, it in item.items() if type(it) not in (int, list, set, dict) or it},
+            )
         package = kind.__module__.partition(".")[0]
         if package != "numpy" and package not in sys.stdlib_module_names and not is_own_class(kind):
             return int, ()
@@ -77,7 +81,8 @@ def _state(item: object, has_memo: bool = True) -> int | None:
 class Doubles:
     def __init__(self, call: tuple[Any, ...]) -> None:
         pairs = imported.take_unbound()
-        used = used_by(call, _IMPLIED) if pairs else {}
+        used = used_by(call, _IMPLIED) if pairs or registries.misfiled else {}
+        registries.require_unused(used)
         self._pairs = [(name, pair, [*map(_state, pair)]) for name, pair in pairs if id(pair[1]) in used]
 
     def require_unchanged(self) -> None:

@@ -9,9 +9,12 @@ from __future__ import annotations
 import contextlib
 import copyreg
 import dataclasses
+import datetime
+import decimal
 import enum
 import importlib
 import operator
+import re
 import sys
 import weakref
 from collections import Counter, OrderedDict, defaultdict
@@ -25,6 +28,7 @@ from cloudpickle import cloudpickle
 from . import own_code, own_modules
 from .classes import Step
 from .copies import PLAIN
+from .uses import is_own_class
 
 
 class _Outline(NamedTuple):
@@ -35,6 +39,16 @@ class _Outline(NamedTuple):
 
 _DICTS = frozenset({dict, Counter, OrderedDict, defaultdict})
 _CONTAINERS = _DICTS | {list, set}
+# These cannot change, and are equal if they mean the same.
+_LEAVES = PLAIN | {
+    complex,
+    range,
+    re.Pattern,
+    datetime.date,
+    datetime.datetime,
+    datetime.timedelta,
+    decimal.Decimal,
+}
 _VALUES = operator.methodcaller("values")
 # What `_spaces` has found, and when.
 _modules: tuple[object, list[dict[str, Any]]] = None, []
@@ -120,9 +134,18 @@ def reduce_missing(_: object) -> Any:
     return getattr, (dataclasses, "MISSING")
 
 
+def _can_change(kind: Any) -> bool:
+    return (
+        kind.__hash__ is None
+        or is_ordinary(kind)
+        or bool(getattr(kind, "__slots__", ()))
+        and is_own_class(kind)
+    )
+
+
 def homes_of(items: dict[str, object]) -> list[tuple[tuple[str, str], str]]:
     """The names of those of a function's globals that a module has too."""
-    changeable = [name for name, it in items.items() if type(it).__hash__ is None or is_ordinary(type(it))]
+    changeable = [name for name, it in items.items() if _can_change(type(it))]
     return [(home, name) for name in changeable if (home := _home_of(items[name]))]
 
 
@@ -182,7 +205,7 @@ def _outline(whole: object, most: int = sys.maxsize) -> _Outline | None:
         below: list[object] = []
         for kind in dict.fromkeys(kinds):
             items: list[Any] = [*compress(level, map(operator.is_, kinds, repeat(kind)))]
-            if kind in PLAIN or issubclass(kind, (type, FunctionType, enum.Enum, PurePath, frozenset)):
+            if kind in _LEAVES or issubclass(kind, (type, FunctionType, enum.Enum, PurePath, frozenset)):
                 found.contents.append([*map(float.hex, items)] if kind is float else items)
                 continue
             if kind is set:
@@ -260,9 +283,7 @@ def bind() -> None:
         _bind(space, home, name, _tables_of(space))
     for space, home, name in named:
         module_name, own_name = home.split(":", 1)
-        if (module := sys.modules.get(module_name)) and type(own := vars(module).get(own_name)) is type(
-            space[name]
-        ):
+        if (module := _module(module_name)) and type(own := vars(module).get(own_name)) is type(space[name]):
             earlier = [part for it in _starts(module, own_name) for part in it.parts[:1]]
             if not any(space[name] is it for it in (own, *earlier)):
                 _unbound.append((f"{module_name}.{own_name}", (space[name], own)))

@@ -2,16 +2,17 @@
 
 A module's hook runs on the copy of a class without its keywords and methods, and `__set_name__` and an enum's constructor do
 not run at all. So the copy brings a digest of each table that those name, and its own entries there. If the hook files the
-copy as the program's table does not, that is undone, and the entries take its place. If they cannot, the load fails.
+copy as the program's table does not, that is undone, and the entries take its place. If they cannot, a task that uses the table fails.
 """
 
 from __future__ import annotations
 
+import dataclasses
 import enum
 import sys
 import weakref
 import zlib
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from types import FunctionType, MethodType
 from typing import Any, NamedTuple
 
@@ -38,6 +39,8 @@ class Filing(NamedTuple):
 # For each class, its tables. With them go its filing, and their sizes at the time.
 _tables: weakref.WeakKeyDictionary[type, list[Way]] = weakref.WeakKeyDictionary()
 _filings: weakref.WeakKeyDictionary[type, tuple[list[int], Filing]] = weakref.WeakKeyDictionary()
+# The tables of this process that are wrong, each with a class that it has wrongly.
+misfiled: dict[Way, str] = {}
 
 
 def _table_at(way: Way) -> Any:
@@ -74,19 +77,21 @@ def _entries(table: Any, depth: int = _DEPTH) -> Iterator[Entry]:
             yield from (((key, *keys), it) for keys, it in _entries(value, depth - 1))
 
 
-def _describe(item: Any, is_key: bool = False) -> str:
-    """Numbers and instances are left out, since the program may have changed them since the class was filed."""
+def _describe(item: Any, depth: int = _DEPTH) -> str:
+    """Instances other than records are left out, since the program may have used them since the class was filed."""
     if isinstance(item, (type, FunctionType, MethodType)):
         return f"<{getattr(item, '__qualname__', '')}>"
     if isinstance(item, enum.Enum):
         return f"{_describe(type(item))}.{item._name_}"
-    if isinstance(item, tuple):
-        return ",".join(_describe(it, is_key) for it in item)
-    return ascii(item) if type(item) is str or is_key and type(item) in (int, bytes) else ""
+    if dataclasses.is_dataclass(item):
+        item = tuple(getattr(item, it.name, None) for it in dataclasses.fields(item))
+    if isinstance(item, tuple) and depth:
+        return ",".join(_describe(it, depth - 1) for it in item)
+    return ascii(item) if type(item) in (str, bytes, int, float, bool) else ""
 
 
 def _digest(entry: Entry) -> int:
-    return zlib.crc32(f"{_describe(entry[0], True)}={_describe(entry[1])}".encode())
+    return zlib.crc32(f"{_describe(entry[0])}={_describe(entry[1])}".encode())
 
 
 def _is_own_attribute(item: object) -> bool:
@@ -105,6 +110,8 @@ def _is_part(item: Any, kind: type) -> bool:
 
 
 def _mentions(item: Any, kind: type) -> bool:
+    if dataclasses.is_dataclass(item) and any(it is kind for it in getattr(item, "__dict__", {}).values()):
+        return True
     if isinstance(item, tuple):
         return any(_mentions(it, kind) for it in item)
     return _is_part(item, kind) or type(item) is kind or type(item) is str and item == kind.__name__
@@ -161,13 +168,20 @@ class Tables:
         for way, right, has_entries, copies in self._tables:
             if not (wrong := [it for it in _entries(_table_at(way)) if _digest(it) not in right]):
                 continue
+            if has_entries is False or has_entries is None and not any(_mentions(it, kind) for it in wrong):
+                misfiled[way] = kind.__qualname__
+                continue
             for table, before in copies:
                 _refill(table, before)
-            if has_entries is False or has_entries is None and not any(_mentions(it, kind) for it in wrong):
-                raise Error(
-                    f"{'.'.join(way)} would get other entries for the class {kind.__qualname__} here than where that was "
-                    "defined, since its module's hook lacks the class's keywords and methods; define the class in a module"
-                )
+
+
+def require_unused(used: Container[int]) -> None:
+    for way, name in misfiled.items():
+        if id(_table_at(way)) in used:
+            raise Error(
+                f"{'.'.join(way)} would get other entries for the class {name} here than where that was defined, "
+                "since its module's hook lacks the class's keywords and methods; define the class in a module"
+            )
 
 
 def file(way: Way, digests: tuple[int, ...], entries: list[Entry]) -> None:
