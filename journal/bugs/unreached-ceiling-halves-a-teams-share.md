@@ -8,4 +8,4 @@
 
 **Fix.** That cause was only a part: with allowances that stayed, the team still held 23.5 slots. The slots came free where it had no allowance. They now go to where it has one, while it is behind: [Ceilings that follow use](../ceilings-follow-use.md). The teams then held 44.6 and 15.3 slots. [Reserved tasks still count against the ceiling](open/short-tasks-use-little-of-a-teams-ceiling.md), which matters for short tasks.
 
-**Test.** The scenario `ceilings::a_ceiling_above_a_teams_share_costs_it_nothing`.
+**Test.** The scenario `ceilings::a_ceiling_above_a_teams_share_costs_it_nothing`. It fails if the slots do not follow the allowance, but it passes with the old timer, since it has only two partitions. Only the script showed that.
