@@ -6,7 +6,7 @@
 //! counts as one tick, and long ones that follow each other count as short ones.
 //!
 //! When all of a partition's stores have restarted, all clients must shake hands at once, and none is heard before its turn.
-//! So while such a *crowd* waits, most ticks do not count. Services still need some, and strangers can be a crowd too.
+//! So while such a *crowd* waits, most ticks do not count. Services still need some.
 
 use crate::cold_start::ColdStart;
 use crate::context::Context;
@@ -28,7 +28,8 @@ pub(crate) struct Discount(u8);
 impl Discount {
     /// How many of these ticks count.
     pub fn apply(&mut self, cx: &Context, start: ColdStart, ticks: u8) -> u8 {
-        if !cx.has_crowd || cx.stamp().time.since(start.at) >= CROWD_PATIENCE {
+        let is_bootstrap = start.end == 0;
+        if !cx.has_crowd || is_bootstrap || cx.stamp().time.since(start.at) >= CROWD_PATIENCE {
             return ticks;
         }
         let all = self.0.saturating_add(ticks);

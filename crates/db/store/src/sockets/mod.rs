@@ -7,6 +7,7 @@ mod backup;
 mod blocks;
 mod catch_up;
 mod clients;
+mod crowds;
 mod fetch;
 mod guard;
 mod links;
@@ -17,12 +18,12 @@ pub use catch_up::send_checkpoint;
 pub use links::Links;
 
 use crate::damage::serve_pages;
-use crate::node::{Hello, Holding, Input, Maps, Node, Purpose};
+use crate::node::{Hello, Holding, Maps, Node, Purpose};
 use crate::queries::Queries;
 use crate::snapshots::Snapshots;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use tablestack_net::{Acceptor, Budget, Connection, Lobby, Service};
 use tablestack_replica::ConnectionId;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
@@ -31,11 +32,6 @@ use tokio::net::{TcpListener, TcpSocket, lookup_host};
 const HANDSHAKES: usize = 4096;
 /// Room for every client of a large cluster to come at once, after a failover.
 const BACKLOG: u32 = 8192;
-/// So many handshakes at once are a crowd. It has passed once it has not been seen in so many looks, by which time its
-/// members have made their first calls.
-const CROWD: usize = 32;
-const CALM_LOOKS: u32 = 10;
-const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 pub async fn listen(address: &str) -> io::Result<TcpListener> {
     let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
@@ -46,22 +42,13 @@ pub async fn listen(address: &str) -> io::Result<TcpListener> {
 }
 
 pub async fn accept(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, queries: Arc<dyn Queries>) {
-    let lobby = Lobby::new(listener, HANDSHAKES);
-    tokio::spawn(watch_for_crowds(node.clone(), lobby.head_count()));
-    let serve = move |id, connection, budget| serve(node.clone(), queries.clone(), id, connection, budget);
+    let (lobby, admitted) = (Lobby::new(listener, HANDSHAKES), Arc::<AtomicUsize>::default());
+    tokio::spawn(crowds::watch(node.clone(), lobby.head_count(), admitted.clone()));
+    let serve = move |id, connection, budget| {
+        admitted.fetch_add(1, Ordering::Relaxed);
+        serve(node.clone(), queries.clone(), id, connection, budget)
+    };
     accept_each(lobby, acceptor, serve).await
-}
-
-async fn watch_for_crowds(node: Arc<Node>, head_count: impl Fn() -> usize) {
-    let mut looks_left = 0u32;
-    loop {
-        tokio::time::sleep(LOOK_EVERY).await;
-        let had_crowd = looks_left > 0;
-        looks_left = if head_count() >= CROWD { CALM_LOOKS } else { looks_left.saturating_sub(1) };
-        if had_crowd != (looks_left > 0) {
-            node.inboxes().for_each(|inbox| inbox.push(Input::Crowd(!had_crowd)));
-        }
-    }
 }
 
 pub async fn accept_for_holder(

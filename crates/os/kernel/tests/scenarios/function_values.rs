@@ -145,13 +145,14 @@ fn a_files_ancestry_leads_through_the_values_that_were_taken_and_outlives_the_jo
 }
 
 #[test]
-fn a_store_with_next_to_no_room_makes_no_rows_for_a_withdrawal() {
+fn a_store_with_next_to_no_room_makes_only_so_many_rows_for_withdrawals() {
     let mut scenario = run(0);
     let at = usize::from(home(&scenario.job().partitions, "middle").0);
     let header = Header { held: true, ..*scenario.databases[at].header() };
-    let calls = ["middle", "unknown"].map(|id| Withdraw { job: JOB, ids: vec![id.into()] });
+    let unknown = |call| (0..4096).map(|number| format!("{call}/{number}").into()).collect();
+    let calls = (0..5).map(unknown).chain([vec!["middle".into()]]).map(|ids| Withdraw { job: JOB, ids });
     let answers = scenario.entry_with(at, header, calls);
-    assert!(matches!(answers[..], [Ok(_), Err(Refusal::Full(_))]), "{answers:?}");
+    assert!(matches!(answers[..], [Ok(_), Ok(_), Ok(_), Ok(_), Err(Refusal::Full(_)), Ok(_)]), "{answers:?}");
 }
 
 #[test]

@@ -220,5 +220,6 @@ fn a_spawning_job_fails_if_it_goes_on_growing_while_its_tasks_take_more_disk_tha
     assert_eq!(end(Some(10 << 20), "/", 3), JobState::Failed);
     assert_eq!(end(Some(1 << 30), "/", 3), JobState::Done);
     assert_eq!(end(Some(10 << 20), "spawns nothing", 3), JobState::Done);
-    assert_eq!(end(Some(0), "/", 1), JobState::Done);
+    assert_eq!(end(Some(10 << 20), "/", 1), JobState::Done);
+    assert_eq!(end(Some(0), "/", 3), JobState::Done);
 }

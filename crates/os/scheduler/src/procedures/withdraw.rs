@@ -13,6 +13,9 @@ use tablestack_protocol::ids::require_name;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{JobId, LeaseId, Refusal, SessionId, TaskNumber, WorkerId, ensure};
 
+/// While a store has next to no room, a part keeps about so many tasks that have been mentioned and not added.
+const MOST_AWAITED: u64 = 16_384;
+
 impl Run<Scheduler> for Withdraw {
     fn run(self, scheduler: &mut Scheduler, Context { txn, .. }: Context) -> Result<(), Refusal> {
         self.ids.iter().try_for_each(require_name)?;
@@ -20,9 +23,11 @@ impl Run<Scheduler> for Withdraw {
         part.owner.admit(txn.caller())?;
         // A full store takes this call, and an id that is not known here would get rows.
         if txn.header().held && txn.format().has::<15>() {
-            let are_known = self.ids.iter().all(|id| part.growth.numbers.contains(id));
+            let awaited = (part.growth.numbers.len() as u64).saturating_sub(part.progress.tasks);
+            let has_room =
+                awaited < MOST_AWAITED || self.ids.iter().all(|id| part.growth.numbers.contains(id));
             ensure(
-                are_known,
+                has_room,
                 Refusal::Full("a store has no room to withdraw tasks that it has yet to get".into()),
             )?;
         }

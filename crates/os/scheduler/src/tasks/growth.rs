@@ -85,7 +85,9 @@ impl PartMut<'_> {
         let replicas = self.growth.homes.iter().filter_map(|home| map.partitions.get(home));
         let each = replicas.map(|it| it.replicas.len()).sum::<usize>().div_ceil(map.members().count().max(1));
         let bytes = bytes_here.saturating_mul(each as u64);
-        let least = (bytes > left).then(|| bytes.min(self.growth.outgrew_disk_at.unwrap_or(u64::MAX)));
+        // If nothing is left before the job has outgrown it, something else has filled the disk.
+        let has_outgrown = bytes > left && (left > 0 || self.growth.outgrew_disk_at.is_some());
+        let least = has_outgrown.then(|| bytes.min(self.growth.outgrew_disk_at.unwrap_or(u64::MAX)));
         self.growth.outgrew_disk_at = least;
         if least.is_some_and(|least| bytes - least > LEAST_RUNAWAY_BYTES) {
             self.growth.ran_away_in = Some(self.round);

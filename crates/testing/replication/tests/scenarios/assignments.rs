@@ -16,7 +16,7 @@ pub fn idle_worker() -> Cluster {
     with_idle_worker(Cluster::of(3), 1)
 }
 
-pub fn with_idle_worker(mut cluster: Cluster, slots: u32) -> Cluster {
+fn with_idle_worker(mut cluster: Cluster, slots: u32) -> Cluster {
     let open = cluster.call(
         C,
         PartitionId::MAP,

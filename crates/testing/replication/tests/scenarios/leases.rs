@@ -1,6 +1,6 @@
 //! How long a silent worker keeps its lease while stores pause and wake.
 
-use crate::assignments::{idle_worker, with_idle_worker};
+use crate::assignments::idle_worker;
 use crate::cluster::{Cluster, seconds};
 use crate::{A, B, C, HOME};
 use std::time::Duration;
@@ -133,9 +133,7 @@ fn a_lease_outlasts_a_stutter_in_which_nothing_is_committed() {
 
 /// For how long a silent worker keeps its session after these stores have restarted, if a crowd waits for so many seconds.
 fn lease_beside_a_crowd(restarted: &[NodeId], crowded: f64) -> Duration {
-    let mut cluster = Cluster::of(3);
-    cluster.run(seconds(61.0));
-    let mut cluster = with_idle_worker(cluster, 1);
+    let mut cluster = idle_worker();
     restarted.iter().for_each(|&store| cluster.kill(store));
     restarted.iter().for_each(|&store| cluster.restart(store));
     let began = cluster.now;
@@ -153,4 +151,5 @@ fn leases_outlast_a_crowd_of_handshakes_only_after_all_stores_have_restarted() {
     assert!(lease_beside_a_crowd(&[A, B, C], 60.0) < seconds(35.0));
     assert!(lease_beside_a_crowd(&[A, B, C], 0.0) < seconds(10.0));
     assert!(lease_beside_a_crowd(&[A], 60.0) < seconds(10.0));
+    assert!(lease_beside_a_crowd(&[], 60.0) < seconds(10.0));
 }
