@@ -11,6 +11,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `far-clock-overlaps-tasks` | If a worker's time is over 10 s ahead of the cluster's, [its tasks' times are estimated](bugs/wrong-clock-mistimes-tasks.md#waiting-in-place-of-guessing), and may overlap. The work does not. |
 | `unguarded-scratch-loses-writes` | Under `--run-as`, `--trust-programs` or Landlock, [a write that the scratch disk loses](lost-scratch-writes.md) is noticed only in the cache and as a hole in an output. A function's own files are never checked. From reading. |
 | `reinstalled-store-serves-alone` | A grown cluster's first store that is bootstrapped again on a wiped machine [serves an empty cluster](bugs/reinstalled-first-store-begins-an-empty-cluster.md) until another store reaches it. |
+| `middle-reuser-lists-a-folder-after-a-takeover` | Of three overlapping runs with `--reuse`, the middle one can merge a folder that lacks [what the last has deleted as temporary](bugs/merge-lacks-a-file-taken-for-temporary.md). From reading. |
 | `slow-file-server-clock-hides-a-change` | If a file server's clock is behind, a worker may cache a file without waiting 20 ms, and miss a second change within one tick of that clock. From reading. |
 | `two-stores-pass-for-two-hosts` | Two stores on one machine, under different names, count as two hosts for a partition's replicas. From reading. |
 | `recovery-renames-read-directories` | An unsafe recovery moved 4 of 12 directories to `/lost+found-*`, though tasks had only read them. Seen twice. |

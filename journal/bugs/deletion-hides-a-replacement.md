@@ -6,7 +6,7 @@
 
 **Cause.** The record of who was displaced lives in the file's row, and went with the temporary output.
 
-**Fix.** From format 15, the ticket of a temporary output that was an earlier job's passes every work partition before the deletion, and leaves a row in `takeovers`. A commit of that earlier job then fails if its task has seen an output of the taker or of any later job.
+**Fix.** From format 15, the ticket of a temporary output that was an earlier job's passes every work partition before the deletion, and leaves a row in `takeovers`. A commit of that earlier job then fails if its task has seen a later job's output, [or a listing](merge-lacks-a-file-taken-for-temporary.md).
 
 | option | verdict |
 | --- | --- |

@@ -6,6 +6,6 @@
 
 **Cause.** A file knows only the first job that had it, so every job that reuses between that one and the taker counts as a loser.
 
-**Fix.** Such a job may see what it is given. It still fails on other outputs of the taker and of later jobs.
+**Fix.** Such a job may see what it is given. It still fails on other outputs of later jobs.
 
 **Test.** `test_a_takeover_spares_what_an_unrelated_job_is_given`.

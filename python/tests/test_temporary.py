@@ -133,3 +133,23 @@ def test_a_takeover_spares_what_an_unrelated_job_is_given(cluster, name):
         job.run(["touch", "out"], outputs={"out": f"/{name}/index"})
     other.run(["true"], inputs={"in": f"/{name}/index"})
     assert other.wait().state == "done"
+
+
+@pytest.mark.parametrize("way", ["middle job", "folder", "listing", "lookup"])
+def test_a_job_that_has_lost_an_output_to_a_takeover_reads_no_other_state(cluster, name, way):
+    part = f"/{name}/parts/a"
+    first, middle = cluster.executor(), cluster.executor()
+    first.run(["touch", "out"], outputs={"out": part}).result()
+    with cluster.executor(reuse=True) as taker:
+        taker.options(temporary=[part]).run(["touch", "out"], outputs={"out": part})
+    if way == "middle job":
+        middle.run(["touch", "out"], outputs={"out": part}).result()
+        reader = first.run(["true"], inputs={"in": part})
+    elif way == "folder":
+        reader = first.run(["true"], inputs={"in/": f"/{name}/parts"})
+    elif way == "listing":
+        reader = first.submit(lambda: fsspec.filesystem("tablestack").ls(f"/{name}/parts"))
+    else:
+        reader = first.submit(lambda: fsspec.filesystem("tablestack").exists(part))
+    assert "which a later job may have changed" in str(reader.exception())
+    assert (first.wait().state, middle.wait().state) == ("failed", "done")

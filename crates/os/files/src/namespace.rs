@@ -81,10 +81,11 @@ pub struct Attempt<'a, D> {
     /// Set if its job reuses, and it is a program or a function that has succeeded.
     pub reuse: Option<Reuse<'a>>,
     /// The first later job that has taken an output of its job for a temporary one. The path keeps no trace of that once
-    /// the output is deleted, so the task may see no output of that job or a later one.
+    /// the output is deleted, so the task may see no later job's output.
     pub lost_to: Option<JobId>,
-    /// It may see those at and below these paths all the same.
-    pub spared: &'a [Path],
+    /// If its job only may have been the loser, the paths at and below which it may see them all the same. Otherwise it may
+    /// not rely on a listing or on a name's absence either.
+    pub spared: Option<&'a [Path]>,
     /// Whether its lineage is to be recorded.
     pub is_traced: bool,
     /// If its task will be done: the partition of each task that waits for it. They may be about to read its files.
@@ -183,6 +184,7 @@ impl Namespace<'_> {
         let planned = self.0.plan(txn, parked, Some(writer), Some(trails), |plan| {
             plan.may_be_partial = !waits && !is_before14;
             (plan.has_seals, plan.lost_to) = (has_seals, lost_to);
+            plan.has_surely_lost = lost_to.is_some() && spared.is_none();
             if is_traced {
                 plan.trace();
             }
@@ -208,11 +210,11 @@ impl Namespace<'_> {
                     _ => Unapplied::Outdated(None),
                 });
             }
-            let suspect = plan.seen_after_loss.iter().find(|path| !is_given(spared, path));
+            let suspect = plan.seen_after_loss.iter().find(|path| !is_given(spared.unwrap_or_default(), path));
             if let (None, Some(path), Some(taker)) = (&invalid, suspect, lost_to) {
                 invalid = Some(Unapplied::Objection(format!(
-                    "it reads {}, which a later job has written, and may have replaced: job number {} has taken \
-                     outputs of this job for temporary ones; submit this job anew",
+                    "it reads {}, which a later job may have changed: job number {} has taken outputs of this job \
+                     for temporary ones; submit this job anew",
                     tablestack_protocol::outside::name_of(path),
                     taker.0
                 )));

@@ -135,7 +135,7 @@ fn a_reader_fails_on_what_has_followed_a_later_jobs_temporary_output() {
         fs::write(gate, "").unwrap();
         assert_eq!(cluster.run(&["job", "wait", &name(1), "--json"]).fails(1, "failed").json()["failed"], 2);
         for id in ["file", "folder"] {
-            assert!(error(cluster, &name(1), id).contains(&format!("{path}, which a later job has written")));
+            assert!(error(cluster, &name(1), id).contains("which a later job may have changed"));
         }
     }
 }

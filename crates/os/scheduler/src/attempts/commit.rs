@@ -102,11 +102,7 @@ impl Scheduler {
             reuse,
             lost_to: self.lost_to(lease.job, part.reuses),
             // A job that only may have lost an output is believed about its inputs.
-            spared: if part.given.is_empty() || self.lost_to(lease.job, false).is_some() {
-                &[]
-            } else {
-                &part.given
-            },
+            spared: self.lost_to(lease.job, false).is_none().then_some(&part.given[..]),
             is_traced: is_traced(cx.txn, pending, finished.outcome.as_ref()),
             dependants: is_done.then(|| pending.dependants_places(format)),
         };

@@ -92,7 +92,8 @@ pub(crate) struct Plan<'a, 'p> {
     pub is_overtaken: bool,
     /// See [`Attempt::lost_to`](crate::Attempt::lost_to).
     pub lost_to: Option<JobId>,
-    /// The outputs of that job or a later one, which the task has seen.
+    pub has_surely_lost: bool,
+    /// What the task has seen that the loss may have changed.
     pub seen_after_loss: Vec<String>,
     /// See [`Sealed::may_be_partial`](tablestack_protocol::seals::Sealed::may_be_partial).
     pub may_be_partial: bool,
@@ -152,6 +153,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             is_reading: false,
             is_overtaken: false,
             lost_to: None,
+            has_surely_lost: false,
             seen_after_loss: Vec::new(),
             may_be_partial: false,
             steps: 0,
@@ -280,6 +282,11 @@ impl<'a, 'p> Plan<'a, 'p> {
     }
 
     pub fn add(&mut self, op: &'p FileOp<Content>) {
+        if let (true, FileOp::ExpectNames { path, .. } | FileOp::ExpectNothing { path }) =
+            (self.has_surely_lost, op)
+        {
+            self.seen_after_loss.push(path.to_string());
+        }
         self.step(|plan| match op {
             FileOp::Write { path, content, replace } => plan.write(path, content, *replace),
             FileOp::MakeDirectory { path, existing_ok } => plan.make_directory(path, *existing_ok),
