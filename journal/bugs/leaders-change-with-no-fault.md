@@ -25,4 +25,6 @@
 **Cost.** A busy store whose disk adds 80 ms keeps its leaderships for 7.5 s, and not for 1.5 s or less.
 
 **Tests.** `one_slow_write_moves_no_leader`, `delays_that_pass_move_no_leader_whose_callers_can_wait`, `a_delay_that_lasts_moves_a_leader_whose_callers_can_wait_and_the_worse_the_sooner`, and the two of steal in `starvation.rs`.
-The logs do not say how long each delay lasted, so only another run on such machines can tell how many transfers are left.
+
+**What is left.** On another cluster of 1,000 nodes, with the fix, the stores logged 45 transfers in a bad night of 300 s, against 89 in one of 240 s before. Seven of the 45 took a slow disk's leaderships away within eight seconds. A sick night had 7, against 11.
+These are single runs with faults, on other machines. So transfers are fewer, but have not ended, and the lead of this name stays open. Sixteen stores have not been run again.
