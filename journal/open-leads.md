@@ -11,7 +11,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `far-clock-overlaps-tasks` | If a worker's time is over 10 s ahead of the cluster's, [its tasks' times are estimated](bugs/wrong-clock-mistimes-tasks.md#waiting-in-place-of-guessing), and may overlap. The work does not. |
 | `unguarded-scratch-loses-writes` | Under `--run-as`, `--trust-programs` or Landlock, [a write that the scratch disk loses](lost-scratch-writes.md) is noticed only in the cache and as a hole in an output. A function's own files are never checked. From reading. |
 | `reinstalled-store-serves-alone` | A grown cluster's first store that is bootstrapped again on a wiped machine [serves an empty cluster](bugs/reinstalled-first-store-begins-an-empty-cluster.md) until another store reaches it. |
-| `reader-between-a-linked-rename-and-its-commit` | A job's reader can get a later job's bytes in the moment between [that job's export through a link](bugs/link-gives-a-reader-a-later-jobs-bytes.md) and its commit. From reading. |
+| `middle-reuser-lists-a-folder-after-a-takeover` | Of three overlapping runs with `--reuse`, the middle one can merge a folder that lacks [what the last has deleted as temporary](bugs/merge-lacks-a-file-taken-for-temporary.md). From reading. |
 | `slow-file-server-clock-hides-a-change` | If a file server's clock is behind, a worker may cache a file without waiting 20 ms, and miss a second change within one tick of that clock. From reading. |
 | `two-stores-pass-for-two-hosts` | Two stores on one machine, under different names, count as two hosts for a partition's replicas. From reading. |
 | `recovery-renames-read-directories` | An unsafe recovery moved 4 of 12 directories to `/lost+found-*`, though tasks had only read them. Seen twice. |
@@ -25,6 +25,7 @@ These leads [have been settled](leads-settled.md#who-may-get-in), or are known i
 
 | lead | what may happen |
 | --- | --- |
+| `many-jobs-read-little-locally` | Among [120 jobs on 240 machines](runs/true-bytes-on-machines.md#240-machines), 24% of the large reads were local. It was not traced. From reading: a job with a rival is placed on all partitions, and an input counts as near only while its writer stays at the reader's partition. |
 | `slow-store-link-costs-five-seconds` | One store's link at 20 Mbit/s took a bytes run from 5.5 s to 10.9, and one link that loses 5% of its packets to 7.7. Single runs, on eight machines in namespaces. |
 | `unwritten-room-stays` | Room that a holder has allocated, and that a crash left unwritten, is freed only with its volume. From reading. |
 | `repair-does-not-yield` | Twelve copies at once slowed their receivers' syncs to 60 to 250 ms, and [those gave their leaderships to one store](bad-night-on-machines.md#not-done). That file has four more leads. |
