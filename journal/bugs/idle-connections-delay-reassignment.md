@@ -9,3 +9,5 @@
 **Fix.** A crowd also needs 32 clients to have proved their credentials within two seconds, and a bootstrap does not count.
 
 **Tests.** `only_a_queue_from_which_many_are_admitted_is_a_crowd` and `leases_outlast_a_crowd_of_handshakes_only_after_all_stores_have_restarted`.
+
+The change that caused this, with this fix and its test, [has since been undone](open/restart-of-stores-loses-live-workers.md).

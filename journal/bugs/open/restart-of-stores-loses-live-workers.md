@@ -9,9 +9,10 @@ Another script gave the stores and the workers four cores each, at a high priori
 
 **Likely cause.** Each worker opens up to seven connections at once, and the handshakes outlast its session.
 
-**Not fixed** on cores that are far overloaded. **Narrowed.** [Eight quiet cores already survived it](../../without-partition-0.md). Most reruns came of sessions that a leader ended while their workers still waited to shake hands.
-So for a minute after a partition's cold start, only one tick of five counts while 32 or more handshakes are under way at its leader's store, and [as many have just succeeded](../idle-connections-delay-reassignment.md). `leases_outlast_a_crowd_of_handshakes_only_after_all_stores_have_restarted` tests that.
-A dead worker's tasks wait longer only then, and at most five times as long. The figures are from before that second condition.
+**Not fixed.** [Eight quiet cores survive it](../../without-partition-0.md). Most reruns come of sessions that a leader ends while their workers still wait to shake hands.
+
+**Tried, and undone.** In [this change](../../spikes/ticks-after-a-cold-start.patch), for a minute after a partition's cold start only one tick of five counts while 32 or more handshakes are under way at its leader's store, and [as many have just succeeded](../idle-connections-delay-reassignment.md).
+A dead worker's tasks could then wait five times as long, which breaks the promise of 10 s. And release builds showed no gain. The figures are from before that second condition.
 
 | tasks that ran again, with other programs on the same four cores | before | after |
 | --- | --- | --- |

@@ -58,12 +58,6 @@ impl Lobby {
         Ok((socket, Seat { number: self.arrivals, sent_away, guests: self.guests.clone(), _permit: permit }))
     }
 
-    /// Tells, whenever it is called, how many are waiting.
-    pub fn head_count(&self) -> impl Fn() -> usize + use<> {
-        let guests = self.guests.clone();
-        move || lock(&guests).len()
-    }
-
     async fn free_seat(&self) -> io::Result<OwnedSemaphorePermit> {
         if let Ok(permit) = self.seats.clone().try_acquire_owned() {
             return Ok(permit);

@@ -40,8 +40,6 @@ pub(crate) struct Context {
     pub cadence: Cadence,
     /// Whether the store is about to stop.
     pub leaving: bool,
-    /// Whether a crowd of clients waits to get in.
-    pub has_crowd: bool,
     pub now: Duration,
     pub clock: Clock,
     /// Whether this poll is one that looks at timers.
@@ -104,7 +102,6 @@ impl Context {
             pace: Pace::default(),
             cadence: Cadence::default(),
             leaving: false,
-            has_crowd: false,
             commit_times: Histogram::default(),
             now: Duration::ZERO,
             clock: Clock::default(),

@@ -4,12 +4,7 @@
 //! *stutters* answers them between its pauses, and may stay the leader for ever. If its pauses did not count,
 //! a dead client would keep its leases for as long. So a short pause counts in full, a long one that comes alone
 //! counts as one tick, and long ones that follow each other count as short ones.
-//!
-//! When all of a partition's stores have restarted, all clients must shake hands at once, and none is heard before its turn.
-//! So while such a *crowd* waits, most ticks do not count. Services still need some.
 
-use crate::cold_start::ColdStart;
-use crate::context::Context;
 use std::time::Duration;
 use tablestack_wire::limits::TICK;
 
@@ -17,26 +12,6 @@ use tablestack_wire::limits::TICK;
 const SHORT_PAUSE_TICKS: u8 = 12;
 /// A long pause comes alone if the replica thread was awake for this long before it.
 const AWAKE: Duration = Duration::from_secs(2);
-/// A crowd is waited for until so long after a cold start. One of so many ticks counts meanwhile.
-const CROWD_PATIENCE: Duration = Duration::from_secs(60);
-const TICKS_AS_ONE: u8 = 5;
-
-/// The ticks that have passed beside a crowd, and do not yet make one.
-#[derive(Default)]
-pub(crate) struct Discount(u8);
-
-impl Discount {
-    /// How many of these ticks count.
-    pub fn apply(&mut self, cx: &Context, start: ColdStart, ticks: u8) -> u8 {
-        let is_bootstrap = start.end == 0;
-        if !cx.has_crowd || is_bootstrap || cx.stamp().time.since(start.at) >= CROWD_PATIENCE {
-            return ticks;
-        }
-        let all = self.0.saturating_add(ticks);
-        self.0 = all % TICKS_AS_ONE;
-        all / TICKS_AS_ONE
-    }
-}
 
 /// How many ticks to count for a time in which a partition had no leader.
 pub(crate) fn interregnum(time: Duration) -> u8 {

@@ -247,7 +247,8 @@ impl LeadershipTransfer {
         let beat = |weight: f64| cx.config.beat.mul_f64(weight.min(heaviest));
         let unexcused = own.saturating_sub(excused);
         self.slow_for = match unexcused.div_duration_f64(bearable.max(Duration::from_millis(1))) {
-            ..=1.0 => self.slow_for.saturating_sub(beat(1.0)),
+            // Slowness is forgotten slowly, so that a store that stands still again and again gives way too.
+            ..=1.0 => self.slow_for.saturating_sub(beat(LIGHTEST)),
             times => self.slow_for + beat((times - 1.0).max(1.0)),
         };
     }

@@ -67,7 +67,6 @@ pub(crate) struct Leader {
     ticks: u8,
     /// All the ticks that this leader has counted.
     ticks_led: u64,
-    discount: ticker::Discount,
     interregnum: u8,
     quiesced_until: Duration,
     partition: PartitionId,
@@ -115,7 +114,6 @@ impl Leader {
             elected_at: cx.now,
             ticks: 0,
             ticks_led: 0,
-            discount: ticker::Discount::default(),
             interregnum: ticker::interregnum(cx.since(log_grew_at)),
             quiesced_until: cx.now,
             partition,
@@ -328,7 +326,7 @@ impl Leader {
 
     /// Logs one entry, with as many of the waiting calls as it takes.
     fn propose(&mut self, cx: &Context, raft: &mut Raft, database: &Database) {
-        let ticks = self.discount.apply(cx, raft.store().state.cold_start, mem::take(&mut self.ticks));
+        let ticks = mem::take(&mut self.ticks);
         let busy = self.queues.is_pressing() || database.has_chores();
         let is_backed_up = self.is_backed_up(cx, database);
         let is_full = is_backed_up && self.pipeline.has_room_for_a_full_entry(cx);

@@ -313,11 +313,6 @@ impl ReplicaThread {
         self.cx.pace.cpu = cpu;
     }
 
-    /// Says whether a crowd of clients waits to get in, and so [cannot be heard yet](crate::ticker).
-    pub fn set_crowd(&mut self, has_crowd: bool) {
-        self.cx.has_crowd = has_crowd;
-    }
-
     /// Whether this thread has waited so long for a write that the store is of no use.
     pub fn disk_hangs(&self) -> bool {
         self.cx.pace.awaited_disk(self.cx.now) >= self.cx.config.hung_after

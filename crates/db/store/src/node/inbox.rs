@@ -48,8 +48,6 @@ pub enum Input {
     Room(Room),
     Declined(BTreeSet<PartitionId>),
     Cpu(Cpu),
-    /// Whether a crowd of clients waits to shake hands.
-    Crowd(bool),
     /// A quick look at the replicas, for another thread.
     Inspect(Box<dyn FnOnce(&ReplicaThread) + Send>),
     Discarded(PartitionId),

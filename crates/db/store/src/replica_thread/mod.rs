@@ -167,7 +167,6 @@ impl Host<'_> {
             Input::Room(room) => replica_thread.set_room(room),
             Input::Declined(partitions) => replica_thread.set_declined(partitions),
             Input::Cpu(cpu) => replica_thread.set_cpu(cpu),
-            Input::Crowd(has_crowd) => replica_thread.set_crowd(has_crowd),
             Input::Inspect(look) => look(replica_thread),
             Input::Discarded(partition) => replica_thread.discarded(partition),
             Input::Map(map) => replica_thread.adopt(now, map),

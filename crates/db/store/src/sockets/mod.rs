@@ -7,7 +7,6 @@ mod backup;
 mod blocks;
 mod catch_up;
 mod clients;
-mod crowds;
 mod fetch;
 mod guard;
 mod links;
@@ -23,7 +22,6 @@ use crate::queries::Queries;
 use crate::snapshots::Snapshots;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use tablestack_net::{Acceptor, Budget, Connection, Lobby, Service};
 use tablestack_replica::ConnectionId;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
@@ -42,13 +40,8 @@ pub async fn listen(address: &str) -> io::Result<TcpListener> {
 }
 
 pub async fn accept(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, queries: Arc<dyn Queries>) {
-    let (lobby, admitted) = (Lobby::new(listener, HANDSHAKES), Arc::<AtomicUsize>::default());
-    tokio::spawn(crowds::watch(node.clone(), lobby.head_count(), admitted.clone()));
-    let serve = move |id, connection, budget| {
-        admitted.fetch_add(1, Ordering::Relaxed);
-        serve(node.clone(), queries.clone(), id, connection, budget)
-    };
-    accept_each(lobby, acceptor, serve).await
+    let serve = move |id, connection, budget| serve(node.clone(), queries.clone(), id, connection, budget);
+    accept_each(listener, acceptor, serve).await
 }
 
 pub async fn accept_for_holder(
@@ -57,17 +50,18 @@ pub async fn accept_for_holder(
     listener: TcpListener,
     acceptor: Acceptor,
 ) {
-    accept_each(Lobby::new(listener, HANDSHAKES), acceptor, move |_, connection, budget| {
+    accept_each(listener, acceptor, move |_, connection, budget| {
         blocks::serve(holding.clone(), maps.clone(), connection, budget)
     })
     .await
 }
 
 async fn accept_each<F: Future<Output = ()> + Send>(
-    mut lobby: Lobby,
+    listener: TcpListener,
     acceptor: Acceptor,
     serve: impl Fn(ConnectionId, Connection, Budget) -> F + Clone + Send + 'static,
 ) {
+    let mut lobby = Lobby::new(listener, HANDSHAKES);
     for id in (0..).map(ConnectionId) {
         let accepted = lobby.accept().await;
         let Ok((socket, seat)) =

@@ -130,26 +130,3 @@ fn a_lease_outlasts_a_stutter_in_which_nothing_is_committed() {
     cluster.run(seconds(1.0));
     assert!(has_session(&cluster));
 }
-
-/// For how long a silent worker keeps its session after these stores have restarted, if a crowd waits for so many seconds.
-fn lease_beside_a_crowd(restarted: &[NodeId], crowded: f64) -> Duration {
-    let mut cluster = idle_worker();
-    restarted.iter().for_each(|&store| cluster.kill(store));
-    restarted.iter().for_each(|&store| cluster.restart(store));
-    let began = cluster.now;
-    while has_session(&cluster) && cluster.now - began < seconds(60.0) {
-        let has_crowd = cluster.now - began < seconds(crowded);
-        [A, B, C].iter().for_each(|&store| cluster.replica_thread(store).set_crowd(has_crowd));
-        cluster.step();
-    }
-    cluster.now - began
-}
-
-#[test]
-fn leases_outlast_a_crowd_of_handshakes_only_after_all_stores_have_restarted() {
-    assert!(lease_beside_a_crowd(&[A, B, C], 15.0) > seconds(16.0));
-    assert!(lease_beside_a_crowd(&[A, B, C], 60.0) < seconds(35.0));
-    assert!(lease_beside_a_crowd(&[A, B, C], 0.0) < seconds(10.0));
-    assert!(lease_beside_a_crowd(&[A], 60.0) < seconds(10.0));
-    assert!(lease_beside_a_crowd(&[], 60.0) < seconds(10.0));
-}

@@ -71,6 +71,19 @@ fn one_slow_write_moves_no_leader() {
 }
 
 #[test]
+fn a_disk_that_stands_still_half_of_the_time_moves_its_leader() {
+    for stall in [0.15, 0.5] {
+        let mut cluster = Cluster::of(3);
+        cluster.run(seconds(2.0));
+        for turn in 0..(10.0 / stall) as usize {
+            cluster.store(A).stalled = turn % 2 == 0;
+            cluster.run(seconds(stall));
+        }
+        assert_eq!(cluster.leader(), Some(B), "stalls of {stall} s");
+    }
+}
+
+#[test]
 fn a_delay_that_lasts_moves_a_leader_whose_callers_can_wait_and_the_worse_the_sooner() {
     for (sync, time) in [(0.135, 8.5), (0.3, 3.5), (0.9, 2.0)] {
         let mut cluster = Cluster::of(3);
