@@ -179,7 +179,10 @@ async fn revoke(
     }
     // The list comes first, since the call can take effect though this command is killed or gives up.
     let will_be_taken = access.credential()?.role.may(Right::Administer) && map.revoked.len() < MAX_REVOKED;
-    let list = || revoked::add(folder, &access.cluster, credential);
+    // If the authority has been put in a safe place, a restore may look in either folder.
+    let beside = Some(global.folder()?).filter(|beside| issuer::is_clusters_folder(beside));
+    let add = |folder: &Path| revoked::add(folder, &access.cluster, credential);
+    let list = || add(folder).and_then(|()| beside.as_deref().map_or(Ok(()), add));
     let listed = will_be_taken.then(list);
     client.call(PartitionId::MAP, Revoke(credential)).await?;
     let listed = listed.unwrap_or_else(list);

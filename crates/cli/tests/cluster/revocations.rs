@@ -148,3 +148,16 @@ fn a_revocation_is_listed_before_it_takes_effect() {
     assert!(revoke.0.wait().unwrap().success());
     assert!(cluster.list_as_alice().stderr.contains("revoked"));
 }
+
+#[test]
+fn a_revocation_from_the_authoritys_safe_place_is_listed_in_the_clusters_folder_too() {
+    let (cluster, safe) = (Cluster::start(&LONE), tempfile::tempdir().unwrap());
+    fs::copy(cluster.path("authority.toml"), safe.path().join("authority.toml")).unwrap();
+    fs::remove_file(cluster.path("authority.toml")).unwrap();
+    let credentials = ["credentials", "--dir", safe.path().to_str().unwrap()];
+    let eve = cluster.run(&[&credentials[..], &["issue", "submitter", "eve", "--json"]].concat()).ok().json();
+    cluster.run(&[&credentials[..], &["revoke", "eve"]].concat()).ok();
+    for list in [safe.path().join("revoked"), cluster.path("revoked").into()] {
+        assert!(fs::read_to_string(list).unwrap().contains(eve["id"].as_str().unwrap()));
+    }
+}
