@@ -28,6 +28,9 @@ pub const SILENCE: Duration = Duration::from_secs(2);
 /// How long a fenced session goes on trying to deliver its reports. A partition that was down has counted
 /// no ticks meanwhile, so it may still take them, and the work is then not done twice.
 const LAST_WORDS: Duration = Duration::from_secs(20);
+/// A session that has asked in vain for its assignments for this long is fenced. Small frames may pass where large ones do not,
+/// and its heartbeats would keep the leases of tasks that it never gets.
+pub const DEAFNESS: Duration = Duration::from_secs(20);
 
 pub struct Session<T> {
     pub id: SessionId,
@@ -51,6 +54,8 @@ pub struct Session<T> {
     heard: LeaseId,
     /// Every lease id below this is known to have been issued.
     issued: LeaseId,
+    /// Since when it has lacked an assignment, and received none.
+    deaf_since: Option<Instant>,
     /// Whether the partition has said that the session has no lease left, and will grant none.
     drained: bool,
     reserve: Reserve,
@@ -149,6 +154,7 @@ impl<T: Task> Session<T> {
             renewals: 0,
             heard: 0,
             issued: 0,
+            deaf_since: None,
             drained: false,
             reserve: Reserve::default(),
             running: BTreeMap::new(),
@@ -297,7 +303,8 @@ impl<T: Task> Session<T> {
     }
 
     pub fn must_fence(&self, now: Instant) -> bool {
-        !self.fenced && now >= self.deadline()
+        !self.fenced
+            && (now >= self.deadline() || self.deaf_since.is_some_and(|since| now >= since + DEAFNESS))
     }
 
     /// Stops every task, and starts none again.
@@ -344,12 +351,12 @@ impl<T: Task> Session<T> {
             self.leave();
         }
         cancelled.sort_unstable();
+        let heard = self.heard;
         if self.is_on_hold() {
             // Nothing may start, so the assignments are asked for again.
         } else if from > self.heard {
             self.urgent = true;
         } else {
-            let heard = self.heard;
             for assignment in assignments.into_iter().filter(|assignment| assignment.lease_id >= heard) {
                 if self.fenced || cancelled.binary_search(&assignment.lease_id).is_ok() {
                     self.abandon(assignment.lease_id);
@@ -364,6 +371,8 @@ impl<T: Task> Session<T> {
             // Assignments that were sent again may have been cut short.
             self.urgent |= heard < self.heard && self.heard < self.issued;
         }
+        let deaf_since = self.deaf_since.filter(|_| heard == self.heard).unwrap_or(now);
+        self.deaf_since = (self.heard < self.issued).then_some(deaf_since);
         for lease_id in cancelled {
             if self.running.contains_key(&lease_id) {
                 self.abandon(lease_id);

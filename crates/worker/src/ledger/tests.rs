@@ -4,7 +4,7 @@ use super::crowding::{REVIEW, TURN_PATIENCE, WIDENING};
 use super::linger::LINGER;
 use super::slowness::{FIRST_REST, YOUNG};
 use super::*;
-use session::HOLD;
+use session::{DEAFNESS, HOLD};
 use std::cell::Cell;
 use std::iter;
 use std::ops::Range;
@@ -309,6 +309,26 @@ fn assignments_that_are_lost_repeated_or_late_start_each_task_once() {
     assert_eq!(scenario.started, [0, 1, 2, 3, 4]);
     scenario.pass(HEARTBEAT);
     assert_eq!(scenario.exchange().resend_from, None);
+}
+
+#[test]
+fn a_session_whose_assignments_never_come_is_fenced_though_its_heartbeats_are_answered() {
+    let (mut scenario, session) = Scenario::running(0..1);
+    let ask_in_vain = |scenario: &mut Scenario, from| {
+        let until = scenario.now + DEAFNESS - HEARTBEAT;
+        while scenario.now < until {
+            scenario.on_assignments(assignments(session, 3..3));
+            assert_eq!(scenario.exchange().resend_from, Some(from));
+            scenario.pass(HEARTBEAT);
+        }
+    };
+    ask_in_vain(&mut scenario, 1);
+    // Any that does come earns it more time.
+    scenario.on_assignments(assignments(session, 1..2));
+    ask_in_vain(&mut scenario, 2);
+    assert_eq!(scenario.tasks_alive(), 2);
+    scenario.pass(HEARTBEAT);
+    assert!(scenario.tasks_alive() == 0 && scenario.ledger.renewal(session).is_none());
 }
 
 #[test]
