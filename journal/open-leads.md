@@ -50,7 +50,7 @@ These leads [have been settled](leads-settled.md#who-may-get-in), or are known i
 | `starved-store-reruns-tasks` | With one store almost without CPU, programs ran again in one run of seven. That was never traced. |
 | `slow-leader-hands-over-late` | On an overloaded machine, a store that limped or had a slow link [kept a leadership for 11 s or more](runs/check-for-0.3.md#the-repeat-after-the-last-fix). Writes waited for up to 11.7 s, and tasks ran again. |
 | `drain-reruns-tasks` | Draining stores over a weak link made 23,306 tasks of live workers run again. |
-| `reassignment-took-28-seconds` | On overloaded machines a dead worker's task waited for 10 to 28 s, and for 13 s in [a bad night](runs/release-0.3-on-machines.md#the-bad-night). That was never traced. |
+| `reassignment-took-28-seconds` | On overloaded machines a dead worker's task waited for 10 to 28 s, and for 13 s in [a bad night](runs/release-0.3-on-machines.md#the-bad-night). It took [37 s](runs/bad-and-sick-nights.md#the-bad-night) in a night in which a partition stalled for 40 s. |
 | `queries-fail-under-load` | With no fault, on an overloaded machine or a thin link, some queries go unanswered. |
 | `down-partition-holds-others-names` | While a partition is down, nobody can use the names that it had borrowed. |
 | `reader-starved-by-writers` | A slow task runs again for as long as others keep replacing its input, or tasks keep adding to its input folder. |

@@ -20,11 +20,11 @@ Only one calm night ran, of 60 s on the first cluster. It ended after 62.5 s, wi
 | length; tasks a second; share of the capacity | 600 s; 80% | 240 s; 38,400; 75% | 300 s; 40,300; 80% |
 | the slow disk's store has | | half of the partitions | all of them |
 | its end | 25% late | 246.3 s, or 1.6% | **380.2 s, or 26%** |
-| a partition's longest stall | 2 s | 1.4 s | STALL |
-| reruns on live workers | none | none | RERUNS |
-| a dead worker's tasks were given up within | 10 s | 6.5 s | REASSIGN |
-| sound machines that `status` named | | 62 | NAMED |
-| verified; recorded calls that broke a promise | | yes; 0 of 1,885 | VERIFIED |
+| a partition's longest stall | 2 s | 1.4 s | **39.7 s** |
+| reruns on live workers | none | none | **7,540** |
+| a dead worker's tasks were given up within | 10 s | 6.5 s | **37.1 s** |
+| sound machines that `status` named | | 62 | none |
+| verified; recorded calls that broke a promise | | yes; 0 of 1,885 | yes; 0 of 2,310 |
 
 The seeds differ, and so do the victims. **So the two runs do not show whether the fixes made it worse.**
 
@@ -33,7 +33,7 @@ From then on it received 370 to 480 MB/s and wrote about 115, where the other st
 At 210 s it was up to 3,500 entries behind, and store 3 came back empty. With one zone cut off, majorities now needed store 5. For 40 s the cluster made a tenth of its rate, and store 3 received nothing for 55 s.
 This is the lead `laggard-is-sent-too-much`.
 
-The cut stores are given up as the pace ends, so only the second run had their repair beside work. The rate was then 18,000 to 42,000 a second, with a backlog waiting.
+The cut stores are given up only as the pace ends, so only the second run had their repair beside work. The rate was then 18,000 to 42,000 a second, with a backlog waiting.
 
 ## One zone of three
 
@@ -74,6 +74,6 @@ Stores moved a leadership for slowness 11 times in the first sick night and 25 t
 
 ## The leads that these runs bear on
 
-- `drain-reruns-tasks`: neither drain reran a task. Their links were sound, so the lead stands.
-- `reassignment-took-28-seconds`: see the table. It shows only while a partition stalls.
+- `drain-reruns-tasks`: the first night's drain reran no task. Its links were sound, so the lead stands.
+- `reassignment-took-28-seconds`: it showed again, as 37.1 s, in the night in which a partition stalled for 39.7 s. Leases are timed in a partition's ticks, so the stall is the likely cause.
 - `workers-keep-stores-from-forming`: in the first sick night 2,000 nodes began 17 s before the last store, which had no slow disk. All partitions had leaders 1 s after that store listened.
