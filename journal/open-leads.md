@@ -13,13 +13,16 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `reinstalled-store-serves-alone` | A grown cluster's first store that is bootstrapped again on a wiped machine [serves an empty cluster](bugs/reinstalled-first-store-begins-an-empty-cluster.md) until another store reaches it. |
 | `middle-reuser-lists-a-folder-after-a-takeover` | Of three overlapping runs with `--reuse`, the middle one can merge a folder that lacks [what the last has deleted as temporary](bugs/merge-lacks-a-file-taken-for-temporary.md). From reading. |
 | `slow-file-server-clock-hides-a-change` | If a file server's clock is behind, a worker may cache a file without waiting 20 ms, and miss a second change within one tick of that clock. From reading. |
+| `cleaning-may-save-half-a-folder` | If the scratch folder is cleaned while an output folder is listed, half of it may be saved. From reading. A sound task failed for such a cleaning once in 300. |
+| `repointed-link-gives-later-bytes` | If a link on a shared disk is pointed at a later job's folder, an earlier job's reader gets the later bytes. A reader of a folder of links to its own job's outputs got the old bytes. Each was seen once. |
+| `lineage-misses-a-middle-link` | A read through two links is no descendant of the middle one's URL, and `--downstream` of an S3 folder that a task took as an input names no reader. Each was seen once. |
 | `two-stores-pass-for-two-hosts` | Two stores on one machine, under different names, count as two hosts for a partition's replicas. From reading. |
 | `recovery-renames-read-directories` | An unsafe recovery moved 4 of 12 directories to `/lost+found-*`, though tasks had only read them. Seen twice. |
 | `lost-blocks-show-late` | For about 8 s after a wiped store returns, `blocks.lost` calls its lost volumes sound. |
 
 ## Somebody may get in
 
-These leads [have been settled](leads-settled.md#who-may-get-in), or are known issues.
+Ten leads [have had a try](leads-settled.md#who-may-get-in). Seven of them showed, and are not fixed: they lie within what the manual says, in three cases by a sentence that was added for them. Four more are known issues.
 
 ## Work may stop, fail or run again
 
@@ -71,6 +74,12 @@ These leads [have been settled](leads-settled.md#who-may-get-in), or are known i
 | `old-snakemake-guesses-memory` | Snakemake before 9.16.3 gives every rule a guessed memory, for which it can be killed. |
 | `killed-mount-may-hang-dropping-pages` | A mount that is killed while it drops changed pages may never end. That has not been seen. |
 | `half-fixed-waits` | A second outage can keep a worker's spare buffer, and a mended input's reader can wait 15 s behind stranded ones. |
+| `large-saves-lose-leases` | While programs saved outputs of 25 MB, workers lost their leases with no fault, in 5 of 9 runs at a load of over 200. So did `e2210dd9`. It needs a try on a quiet machine. |
+| `few-descriptors-fail-programs` | An only worker with 32 slots and a limit of 40 or 90 descriptors fails sound programs for good. One that is short of process ids panics at its first large file, and the task goes elsewhere. |
+| `mixed-needs-wait-beside-idle-slots` | On 16 partitions with few, unequal workers, a job of 30 tasks took 28 to 50 s. |
+| `thin-links-save-slowly` | On links of 10 Mbit/s, outputs of 150 kB take 1.4 to 2.5 times as long as with `e2210dd9`. A lone `fs put` over 6 Mbit/s once shunned most sound holders. |
+| `failing-device-blames-a-function` | A function whose `fsync` gets `EIO` from its scratch disk may be blamed. From reading. |
+| `landlock-renews-interpreters` | Under Landlock, each call gets a new interpreter while names come and go in a folder above the credentials. |
 
 ## Seen in the last tests of format 13's fixes
 
