@@ -43,7 +43,8 @@ Two other models had already judged the test of an unsafe recovery in `whole_bac
 | The kernel's `lineage` and `function_values` | `Scenario::age` resets the age clocks before each leap. So they would pass if no tick ever aged a record. `AgeClock` has a test, but its two callers have none for that | Add a case that ages to a minute short of the limit, and finds the rows. It then makes 120 leaps of a second with no reset, and finds none. Do so for lineage and for history |
 | `a_writer_can_shun_a_minority...` and `a_stripe_turns_into_copies_when_a_second_zone_appears...` | Both rightly follow format 15: a slow holder costs no copy, and one stray holder makes no zone. But a cluster keeps the old rules until `upgrade`, and those have lost their tests | Run the old bodies too, under `Format(14)`: `shun` without `down`, and one holder in the second zone |
 
-Of these, the test in `test_folders.py` and `lookups_by_worker_and_state...` have since been made as strict. The others are [open](open-work.md).
+Of these, the test in `test_folders.py` and `lookups_by_worker_and_state...` have since been made as strict.
+**Applied in `4f19178e`:** the ageing of lineage and history (`ticks_age_lineage_and_history`), and the two tests of placement under format 14. The other three are [open](open-work.md): `57P02` in the checks, `register`, and the full holder disk.
 
 ### As strict, or rightly changed
 
@@ -98,11 +99,11 @@ The same model read their commits and today's code, and ran nothing.
 **The outage probes name no sender** (`5a5d31d8`, `a7b96f4c`). In the histories the old check was wrong. A named send must follow its sender's earlier steps, whose messages may lie on the partition that is down.
 It cannot both keep that order and go ahead. Today's judge excuses just that case, and each partition also has a probe without a sender.
 **The trials are looser.** Their pulses use `post`, though stalls are judged only in faults that spare every majority. Run F saw a named send take 11.7 s while direct writes took 1.2 s, and the trials would miss that.
-To mend it, give each partition a second pulse in `probes.rs` that calls `send("pulse", "")`, under the same `STALL_LIMIT`.
+To mend it, give each partition a second pulse in `probes.rs` that calls `send("pulse", "")`, under the same `STALL_LIMIT`. **Applied in `4f19178e`.**
 
 **The upgrade check was reordered** (`6bf98ca7`). The old order was wrong: the runbook of `ddf19c2d` already had the workers before the clients, and the changelog now demands it.
 **Today's is looser all the same**, since no check has a new client beside an old worker. That gave "expected a sequence of length 16", which names no cause.
-To mend it, have `test_upgrade.py` run one graph with the new package while the workers are old. It must give the right result, or an error that says to upgrade the workers.
+To mend it, have `test_upgrade.py` run one graph with the new package while the workers are old. It must give the right result, or an error that says to upgrade the workers. **Applied in `4f19178e`**, which demands the right result.
 
 **The simulator forces fewer removals** (`9787af5c`). The old check was wrong in one case, which a story now forces. A volume is saved on two stores, and the operator removes one with `accepts_loss`. One copy is then what was asked for.
 That the failed seed was this case is only inferred. **Today's operator is looser**, since no sweep forces out a store that has one of two copies.
@@ -117,13 +118,13 @@ It is looser only as the promise is. To be as strict, the mount would have to ke
 
 **A planted bug got an easier scenario** (`5664074e`). The old test was wrong, since it passed by luck. About 15 seeds of 480 caught the bug, so 100 seeds miss it about one time in 25.
 Today's is stricter. It keeps 100 seeds, and demands that the seed passes without the bug. The sweep of sound code keeps its eight old seeds, and has eight of the new kind.
-`replay_command` still prints only `--undone` for those, which replays another scenario.
+`replay_command` still prints only `--undone` for those, which replays another scenario. **Mended in `4f19178e`**, by `--whole-logs`.
 
 **The known issues left the test run.** No verdict of theirs could fail a run before either, and `scripts/lint` still checks that lists and scripts pair up. So the same commits pass.
 **But nothing runs the scripts**, so one can stop showing its bug unnoticed. To mend it, give the step `known-issues` the `is_optional` of `nothing-skipped`, so that CI runs it.
 
 **Promises were narrowed. That is looser.** J24, J27, J70 and P6 were **BROKEN** at `ddf19c2d`, and their cases still fail. For J24 the journal argues that no fix is possible. The file says that a promise is broken "also where the manual says less".
-To mend it, mark those four **BROKEN** again. Bring back `dead-producer-passes-for-whole` and `exec-done-though-signalled-early` from that commit's `checks/known/commands`, and write a script for P6.
+To mend it, mark those four **BROKEN** again. Bring back `dead-producer-passes-for-whole` and `exec-done-though-signalled-early` from that commit's `checks/known/commands`, and write a script for P6. **The four are marked**, but the scripts are not back.
 Of the eleven, B7 has left the list since, and F1 and J62 have joined it. D25 lost its clause on zones, which D26 has.
 
 **Some histories lacked verdicts.** No check was changed. Run F has since judged `quiet`, `forced` and `mild`. With five stores, `mild` failed.
@@ -157,7 +158,7 @@ But `ended_at` of a `sim` task now comes before it derives, hashes and saves its
 
 The slow holder's two changes and the blind worker's one were made to a fault test after it had failed, which the rules forbid unless the test was wrong. That was not shown.
 
-A model that had not written them has since run both:
+**The remedies of both stories were applied in `6aa335c8`**, but for the script's rule for the reads. A model that had not written them ran both:
 
 - **The blind worker's story was right.** [The cause](bugs/blind-workers-trials-hold-up-a-job.md) is fixed, and the story bounds the whole job again.
 - **The slow holder's reads** have their limit of 8 s again, and take 2 s. What had mended them meanwhile was not traced.
@@ -174,7 +175,7 @@ A model that had not written them has since run both:
 
 Each of the 17, and the narrowed `large-imported-object-is-two`, has a test that its journal entry names, and all those tests exist. These parts have none:
 
-- **The real examination of a machine** (`sandbox/src/examination.rs`). The tests for a hung disk, a failing disk, a cancellation and a lack of process ids replace it with a mock, or match a phrase. All would pass if it always answered `Ok`. Bring back those four scripts as checks that must pass. `programs/sick_machines.rs` now has them, and so the next two too.
+- **The real examination of a machine** (`sandbox/src/examination.rs`). The tests for a hung disk, a failing disk, a cancellation and a lack of process ids replace it with a mock, or match a phrase. All would pass if it always answered `Ok`. Bring back those four scripts as checks that must pass. **Applied in `1fdc04fd`:** `programs/sick_machines.rs` has them, and the next two too. The cancellation there has no `--timeout 5`, and may take 120 s.
 - `hung-scratch-keeps-its-tasks-for-ever`: the story has no sound worker, so it never shows that the job ends.
 - `cancel-hangs-beside-a-hung-disk`: the script wanted `job cancel --timeout 5` to return or give up. The story allows the library 20 s.
 - `sound-readers-wait-for-a-slow-holder` with `CROWD=1`: a sharer is tested when cut off, but not when slow.
@@ -183,4 +184,44 @@ Each of the 17, and the narrowed `large-imported-object-is-two`, has a test that
 
 `checks/known/limits/rig.py` is left without a script.
 
-Of these remedies, the giants now have 11 seeds, and the unused rig is deleted. The scatter's bound stays at 42%, since the merged code reaches 49. The others are not applied.
+Of these remedies, the giants now have 11 seeds, and the unused rig is deleted. The scatter's bound stays at 42%, since the merged code reaches 49. Those for `leases.rs` and for format 14's old bodies, and the last three missing tests, are not applied.
+
+## The changes from `ae769f58` to `963b5dfb`
+
+A model that wrote none of them read every hunk that removes or changes a line of a test, story, fault, check or known issue's script, and the later changes to tests that are new in that range. **It ran nothing.**
+Drafts that were never committed are known only from their authors' words.
+
+### What has become looser
+
+| test | what it lets pass | what would make it as strict |
+| --- | --- | --- |
+| The spawning job in `growing.rs` | The job that had to fail must now be done, and only one that is three times as large fails. That follows [a fix](bugs/one-full-disk-fails-a-spawning-job.md). But the disk that is left never shrinks in this test, so it misses a runaway that fills the disk before it has grown by 32 MiB. Another model saw that on real stores with 106 and 176 MiB above the reserve, where `ae769f58` failed the job in time. The last case even demands that a job goes on growing if nothing is left | Take the job's own bytes off `disk_left`, from several small starts, and demand that it fails before that is 0 |
+| The three tests of ceilings that moved to `ceilings.rs` | Their text is unchanged, but format 15 has new allowances. Those of format 14, in `allowances14.rs`, rule until `upgrade` and have lost these tests | Run the three under `Format(14)` too |
+| `a_file_that_a_task_has_just_read...` (new) | Its first form had a blind worker and a sound one. It now has one worker with two slots, so no worker is blind. The bug took two | Tell the blind worker's story with two such workers, under the same kind of bound |
+| `a_slow_machine_rests_only_once...` (new) | It was changed twice after it failed. The later start of the other job is sound if, as its author's trace says, the first rest was for that job's tasks. But it now counts only rests, so lost time and reruns pass | Also bound the special job by its time alone on that link plus one rest, and its reruns by the four slots |
+| `a_reader_fails_on_what_has_followed...` (new) | It follows the error's new words, but no longer demands the path in them | Demand each reader's path too |
+| `a_program_whose_device_hangs...` (new) | It is ignored, since a hung device can stall any process. So no test that CI runs would miss the examination's `O_DIRECT` | Run it as a step by itself, after all others |
+
+### What is as strict
+
+| test | verdict |
+| --- | --- |
+| The slow holder's story | Stricter than at `ae769f58`: 8 s for 12, two jobs for three, and the exact name. One job would be wrong: a writer meets the holder once in it, and the new stories forbid a verdict on a stall of 2 s. The cost is that a lone job names no slow holder |
+| The blind worker's story | Stricter. All 2,240 tasks must end within 45 s, where 2,200 had to |
+| The hypervisor's test in `starvation.rs` | Rightly replaced. A steal of 50% still starves nobody, and 70% still gives 450. The old demand of no crowding at 50% was [the bug](bugs/leaders-change-with-no-fault.md) |
+| The rests in `ledger/tests.rs` | As strict. A resting worker now has a stay, which is checked each second to lend nothing. The lengths and the one slot are the same. The test of what is abandoned uses `YOUNG`, and so follows its rise from 5 s to 10 s unasked |
+| `a_ceiling_above_a_teams_share...` (new) | It got 60 ticks of warm-up when its new case with memory failed by 14%. Making up for a late start is right, but the plain case had passed without them and should not have them. It passes on the old code too, so [its bug](bugs/unreached-ceiling-halves-a-teams-share.md) has no test that fails without the fix |
+| The withdrawals on a full store (new) | The first form demanded [a bug](bugs/unsent-future-blocks-a-cancel.md). The second still has a bound |
+| The lease beside a crowd (new) | It went with the change that it tested, which was undone |
+| `bench/bad-night` | A job with failed tasks no longer ends the run, but `verify` still fails it. Only the sick night leaves out the stalls and the sick workers' reruns. The bad night's nodes now have their own hosts and links, and `status` is asked every 3 s, so its figures are of a slightly different load |
+| The two renamed scripts of known issues | Each shows what is left of its bug. The fixed cases have tests: a partition that is down keeps only its part, and an earlier task is hidden. Under `--run-as` the latter is still open, and no script shows that |
+| The deleted scripts | Each has a test, with two gaps beside the ceiling's. None measures a store's memory under all-to-all mail, which passed the manual's quarter in two runs of five. None runs other jobs beside an endless spawn |
+| The changes of `4f19178e` | Stricter, as advised above |
+| The rest | New fields and names, further cases, a second gate in `hold_renames.c`, and `takeovers`, which owns no content |
+
+### New tests that may fail by chance or hang
+
+- `a_task_that_needs_no_scratch_disk...` in `panics.rs` has two loops without a deadline, so a failure there is a hang.
+- `a_program_that_fails_of_a_cleaning...` in `realms.rs` sends `SIGSTOP` and does not wait for it, as `Background::pause` does. A worker that still runs can make a folder anew while the test removes it.
+- The trials' named pulses are held to 8 s. Run F saw such a send take 11.7 s on an overloaded machine. That would be the product's fault.
+- `test_a_spawned_function_has_the_imported_object...` and `test_a_functions_tool_finds...` need two tasks to get the same interpreter.
