@@ -16,6 +16,8 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `cleaning-may-save-half-a-folder` | If the scratch folder is cleaned while an output folder is listed, half of it may be saved. From reading. A sound task failed for such a cleaning once in 300. |
 | `repointed-link-gives-later-bytes` | If a link on a shared disk is pointed at a later job's folder, an earlier job's reader gets the later bytes. A reader of a folder of links to its own job's outputs got the old bytes. Each was seen once. |
 | `lineage-misses-a-middle-link` | A read through two links is no descendant of the middle one's URL, and `--downstream` of an S3 folder that a task took as an input names no reader. Each was seen once. |
+| `reuse-misses-maps-on-tmpfs` | `--reuse` keeps the readers of a shared file on tmpfs that was changed through a map, since its times stay. |
+| `installed-hook-lacks-keywords` | In a task, an installed package's hook sees a script's class without its keywords, and [a registry there or in a closure](copying-classes.md) can file it wrongly. |
 | `two-stores-pass-for-two-hosts` | Two stores on one machine, under different names, count as two hosts for a partition's replicas. From reading. |
 | `recovery-renames-read-directories` | An unsafe recovery moved 4 of 12 directories to `/lost+found-*`, though tasks had only read them. Seen twice. |
 | `lost-blocks-show-late` | For about 8 s after a wiped store returns, `blocks.lost` calls its lost volumes sound. |

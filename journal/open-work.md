@@ -52,7 +52,7 @@ No bad or sick night lasted ten minutes, since the stores' disks do not hold tha
 | `copied-credential-not-hidden`, `slurm-user-name-is-believed` | hole | Each is mended for one case |
 | `program-from-before-any-directory-reads-teams`, `cleaned-scratch-shows-briefly` | hole | Designs on paper. No code |
 
-[Eleven leads](open-leads.md#data-may-be-lost-or-an-answer-wrong) may lose data or answer wrongly, and have no script.
+[Thirteen leads](open-leads.md#data-may-be-lost-or-an-answer-wrong) may lose data or answer wrongly, and have no script.
 Eleven more showed in a try, and [were settled](leads-settled.md) with no change of code: seven holes, a killed command that takes effect later, a refused `>`, a touched output, and an edited object that `fs get` skips. For five of them the manual gained a sentence, which is no fix.
 Six older cases were judged no bug, since [a shell or a process pool does the same](like-a-pool.md).
 

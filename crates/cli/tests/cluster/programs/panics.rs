@@ -7,7 +7,7 @@ use serde_json::json;
 use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tablestack_client::task::Owned;
 use tablestack_protocol::exchange::Blame;
 use tablestack_protocol::programs::Command;
@@ -116,7 +116,11 @@ impl Sandboxes for Broken {
 fn a_task_that_needs_no_scratch_disk_does_not_bring_a_broken_worker_back() {
     let cluster = Cluster::start(&["--workers=0", "--partitions=1"]);
     let is_set_aside = || query(&cluster, "select state from workers") == json!([{"state": "set aside"}]);
-    let pause = || tokio::time::sleep(Duration::from_millis(50));
+    let began = Instant::now();
+    let pause = || {
+        assert!(began.elapsed() < 2 * DEADLINE, "the worker was not set aside, or took the task");
+        tokio::time::sleep(Duration::from_millis(50))
+    };
     cluster.with_client(async |client| {
         let disk = Arc::new(Broken::default());
         let settings = Settings { sandboxes: Some(disk.clone()), ..Settings::new("broken", 1) };

@@ -124,7 +124,7 @@ fn a_program_that_fails_of_a_cleaning_starts_again() {
     let id = fs::read_to_string(lab.cluster.path("notes/began")).unwrap().trim().parse().unwrap();
     // The program fails before the worker can notice the cleaning.
     let worker = Pid::from_child(&lab.worker.0);
-    kill_process(worker, Signal::STOP).unwrap();
+    lab.worker.pause();
     for entry in fs::read_dir(lab.cluster.path("scratch")).unwrap() {
         fs::remove_dir_all(entry.unwrap().path()).unwrap();
     }
