@@ -225,3 +225,10 @@ Drafts that were never committed are known only from their authors' words.
 - `a_program_that_fails_of_a_cleaning...` in `realms.rs` sends `SIGSTOP` and does not wait for it, as `Background::pause` does. A worker that still runs can make a folder anew while the test removes it.
 - The trials' named pulses are held to 8 s. Run F saw such a send take 11.7 s on an overloaded machine. That would be the product's fault.
 - `test_a_spawned_function_has_the_imported_object...` and `test_a_functions_tool_finds...` need two tasks to get the same interpreter.
+
+## Two tests that failed by chance at `963b5dfb`
+
+| test | why it was wrong | now |
+| --- | --- | --- |
+| `a_checkpoint_brings_the_pieces_that_its_receiver_has_damaged` | It put six files past a paused follower, and waited for a checkpoint. The leader's window of 16 MiB carries four, and the log is dropped up to two files late. So the follower could catch up by the log, as it did. That is from the code and the logs | It puts five files for the window, and then outruns the log. The assertions are the same |
+| `a_teams_large_tree_is_counted_in_little_memory_and_lifts_no_ceiling` | Its query could run beside the store's own count of that tree, and both share 24 MiB. Alone the query passed 15 times of 15, and in pairs 16 of 20 | It sets the ceiling after its query. It waits for the event, whose query runs beside a count that exhausts the memory, and also demands its team |

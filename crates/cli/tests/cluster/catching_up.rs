@@ -147,8 +147,10 @@ fn a_checkpoint_brings_the_pieces_that_its_receiver_has_damaged() {
     let intact = last_files();
     assert!(intact.iter().all(|pieces| pieces.len() == FILE_BYTES / PIECE_BYTES));
     cluster.pause(store);
-    // Its sockets take some of these.
-    let all = outrun_the_log(&cluster, outrun_the_log(&cluster, saved));
+    // The leader sends it a window of 16 MiB and one entry all the same, which it gets once it wakes.
+    let past_window = saved + 5;
+    (saved..past_window).for_each(|number| put(&cluster, number));
+    let all = outrun_the_log(&cluster, past_window);
     for (pieces, rot) in intact.iter().zip([&b"rot"[..], &[0; 4096]]) {
         let (segment, offset) = &pieces[0];
         fs::File::options().write(true).open(segment).unwrap().write_all_at(rot, offset + 100).unwrap();

@@ -379,16 +379,17 @@ fn a_teams_large_tree_is_counted_in_little_memory_and_lifts_no_ceiling() {
         cluster.with_job("run", job, tasks).ok();
     };
     grow("tree", |n, k| format!("/speech/{n}/{k}/done"));
-    cluster.run(&["team", "set", "speech", "--directory=/speech", "--bytes=1T"]).ok();
+    cluster.run(&["team", "set", "speech", "--directory=/speech"]).ok();
     let mut session = cluster.session();
     assert_eq!(session.query("select bytes from teams where team = 'speech'"), "200");
+    // From here on the store counts too, in the memory that all queries share.
+    cluster.run(&["team", "set", "speech", "--bytes=1T"]).ok();
 
     grow("row", |n, k| format!("/speech/row/{n}-{k}/done"));
     cluster.run(&["team", "set", "vision", "--directory=/vision", "--bytes=1M"]).ok();
     session.await_rows("select team from teams where is_full order by 1", "speech\nvision");
-    assert!(
-        session.query("select detail from events where kind = 'team_full'").contains("too many directories")
-    );
+    let why = "select distinct subject from events where kind = 'team_full' and detail like '%too many directories%'";
+    session.await_rows(why, "speech");
 }
 
 #[test]
