@@ -21,6 +21,8 @@ use tablestack_wire::{NodeId, PartitionId};
 
 /// Raft limits the messages in flight to a follower. The limit in bytes is usually reached first.
 pub(crate) const APPENDS_IN_FLIGHT: usize = 256;
+/// A probe is large from the size of an append divided by this.
+const LARGE_PROBE_DIVISOR: usize = 4;
 const MILESTONE_INTERVAL: Duration = Duration::from_secs(3);
 
 pub(crate) struct Followers {
@@ -58,6 +60,8 @@ pub(super) struct Follower {
     window: VecDeque<(u64, usize)>,
     full: bool,
     moved_at: Duration,
+    /// When it was last sent entries.
+    sent_at: Duration,
     /// While the host reads old entries for it: when to give up on that.
     reading_until: Duration,
     /// How many bytes may be read for it. The last read may have overdrawn that.
@@ -94,6 +98,14 @@ impl Follower {
             (self.full, self.moved_at) = (full, cx.now);
             progress.ins.set_cap(if full { 1 } else { APPENDS_IN_FLIGHT });
         }
+    }
+
+    /// Whether it has a full window to answer, or a large probe that may still be waiting for its disk.
+    fn has_enough(&self, cx: &Context, progress: &Progress) -> bool {
+        let is_probed = progress.state == ProgressState::Probe && progress.paused;
+        let is_large = |&(_, bytes): &(u64, usize)| bytes >= cx.config.append_bytes / LARGE_PROBE_DIVISOR;
+        let is_recent = cx.since(self.sent_at) < cx.config.election / 2;
+        self.full || is_probed && is_recent && self.window.back().is_some_and(is_large)
     }
 }
 
@@ -175,6 +187,20 @@ impl Followers {
             follower.advanced_at = cx.now;
         }
         !acknowledges
+    }
+
+    /// Raft takes each response to a heartbeat for a sign that an append was lost, and sends one more. But only
+    /// acknowledgements wait for the follower's disk, and every round of reads is a heartbeat. So Raft sees a follower
+    /// that has enough in the one state in which it sends nothing.
+    pub fn pass_heartbeat_response(&self, cx: &Context, raft: &mut Raft, from: NodeId, response: Message) {
+        let at = progress(raft, from);
+        if !self.all.get(&from).is_some_and(|follower| follower.has_enough(cx, at)) {
+            return drop(raft.step(response));
+        }
+        let before = (std::mem::replace(&mut at.state, ProgressState::Snapshot), at.paused);
+        let _ = raft.step(response);
+        let at = progress(raft, from);
+        (at.state, at.paused) = before;
     }
 
     pub fn credit(&mut self, raft: &mut Raft) {
@@ -351,11 +377,12 @@ impl Followers {
         }
     }
 
-    pub fn sent(&mut self, to: NodeId, entries: &[Entry]) {
+    pub fn sent(&mut self, cx: &Context, to: NodeId, entries: &[Entry]) {
         if let (Some(follower), Some(last)) = (self.all.get_mut(&to), entries.last()) {
             // Entries that are sent again take the place of those that were lost.
             while follower.window.pop_back_if(|(index, _)| *index >= entries[0].index).is_some() {}
             follower.window.push_back((last.index, entries.iter().map(Entry::size).sum()));
+            follower.sent_at = cx.now;
         }
     }
 
@@ -380,7 +407,7 @@ impl Followers {
         }
         let on_disk = raft.raft_log.first_index()..raft.store().tail_start();
         for (&node, follower) in &mut self.all {
-            if follower.full && cx.since(follower.moved_at) > cx.config.election / 2 {
+            if follower.full && cx.since(follower.moved_at) >= cx.config.heartbeat {
                 follower.moved_at = cx.now;
                 check_for_loss(raft, node);
             }

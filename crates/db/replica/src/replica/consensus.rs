@@ -79,8 +79,13 @@ impl Replica {
         if sender.configuration == self.members().configuration {
             self.note_cold_start(sender.cold_start);
         }
-        // Raft's only errors are about proposals, and no peer sends those.
-        let _ = self.raft.step(message.into_raft(from));
+        match &self.leader {
+            Some(leader) if kind == Kind::HeartbeatResponse && term == self.raft.term => {
+                leader.followers.pass_heartbeat_response(cx, &mut self.raft, from, message.into_raft(from));
+            }
+            // Raft's only errors are about proposals, and no peer sends those.
+            _ => drop(self.raft.step(message.into_raft(from))),
+        }
         if matches!(kind, Kind::Append | Kind::Heartbeat) && term == self.raft.term {
             (self.everywhere, self.slowest_alive) = (sender.everywhere, sender.slowest_alive);
             self.deferral.on_leader(cx, term, sender.covered_after);
@@ -224,7 +229,7 @@ impl Replica {
         match message.kind {
             Kind::Append => {
                 if let Some(leader) = &mut self.leader {
-                    leader.followers.sent(to, &message.entries);
+                    leader.followers.sent(cx, to, &message.entries);
                 }
             }
             Kind::AppendResponse if !message.reject => {

@@ -154,6 +154,71 @@ fn a_window_that_is_queued_on_a_slow_link_is_not_sent_again() {
     }
 }
 
+static BIG_FILE: [u8; 20_000] = [1; _];
+const FILES_A_WINDOW: usize = 5;
+
+fn with_big_files() -> Cluster {
+    let (append_bytes, follower_window_bytes) = (BIG_FILE.len(), FILES_A_WINDOW * BIG_FILE.len());
+    Cluster::with(3, Config { append_bytes, follower_window_bytes, ..Config::default() })
+}
+
+/// Steps until a request is answered, and returns how many big files C was sent meanwhile.
+fn files_sent_until(cluster: &mut Cluster, request: u64) -> usize {
+    let (mut files, end) = (0, cluster.now + seconds(1.0));
+    while !cluster.answers.contains_key(&request) {
+        assert!(cluster.now < end, "there is no answer");
+        cluster.step();
+        let to_c = cluster.network.iter().filter(|(to, _)| *to == C);
+        files += to_c.filter(|(_, it)| codec::encode(it).len() > BIG_FILE.len()).count();
+    }
+    assert!(cluster.answers[&request].is_ok());
+    files
+}
+
+/// Writes 40 big files, and then reads for a while, with only C to confirm the reads.
+fn files_sent_to_a_stalled_disk(cluster: &mut Cluster) -> usize {
+    let mut files = 0;
+    for _ in 0..40 {
+        let call = cluster.write_file(A, "/file", &BIG_FILE);
+        files += files_sent_until(cluster, call);
+    }
+    cluster.cut(A, B);
+    let end = cluster.now + seconds(0.8);
+    while cluster.now < end {
+        let read = cluster.look(A, 0);
+        files += files_sent_until(cluster, read);
+    }
+    cluster.heal();
+    cluster.store(C).stalled = false;
+    cluster.converge();
+    files
+}
+
+#[test]
+fn a_follower_that_waits_for_its_disk_is_sent_one_window_however_many_heartbeats_it_answers() {
+    let mut cluster = with_big_files();
+    cluster.store(C).stalled = true;
+    let files = files_sent_to_a_stalled_disk(&mut cluster);
+    assert!((FILES_A_WINDOW..=FILES_A_WINDOW + 1).contains(&files), "{files} were sent");
+}
+
+#[test]
+fn a_probe_that_waits_for_a_disk_is_not_sent_again_with_each_heartbeat() {
+    let mut cluster = with_big_files();
+    cluster.cuts.insert((A, C));
+    let call = cluster.write_file(A, "/file", &BIG_FILE);
+    cluster.answer(call).unwrap();
+    cluster.heal();
+    // C refuses the next append, and its disk stalls before the probe has come.
+    let is_probed = |cluster: &Cluster| {
+        cluster.network.iter().any(|(to, it)| *to == C && codec::encode(it).len() > BIG_FILE.len())
+    };
+    cluster.run_until(is_probed);
+    cluster.store(C).stalled = true;
+    let files = files_sent_to_a_stalled_disk(&mut cluster);
+    assert!(files <= 4, "{files} were sent");
+}
+
 #[test]
 fn late_refusals_do_not_send_the_leader_back_for_ever() {
     let mut cluster = Cluster::with(3, Config { append_bytes: 1_000, ..Config::default() });
