@@ -17,8 +17,10 @@ use std::{mem, thread};
 use tablestack_replica::Entry;
 use tablestack_wire::cluster::Resource;
 
-/// A batch takes no more writes once it is this large.
-const BATCH_BYTES: usize = 16 << 20;
+/// A batch takes no more writes once it has as much as the disk writes in this time, within these bounds.
+const BATCH_TIME: Duration = Duration::from_millis(500);
+const LEAST_BATCH_BYTES: usize = 16 << 20;
+const MOST_BATCH_BYTES: usize = 64 << 20;
 /// A blob log is synced once this much is unsynced, so that no checkpoint has a heap of it to write at once.
 const UNSYNCED_BLOB_LOG_BYTES: u64 = 2 << 20;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
@@ -38,6 +40,7 @@ pub fn start(node: &Arc<Node>) -> Sender<Handed> {
 
 fn write(node: &Node, handed: Receiver<Handed>) -> Result<()> {
     let (mut writes, mut saves, mut last_numbers) = (Vec::new(), Vec::new(), BTreeMap::new());
+    let mut limit = LEAST_BATCH_BYTES;
     for first in tidy::between(&handed) {
         let mut bytes = 0;
         for Handed { replica_thread, work, saver } in [first].into_iter().chain(handed.try_iter()) {
@@ -56,7 +59,7 @@ fn write(node: &Node, handed: Receiver<Handed>) -> Result<()> {
                     DiskWork::Save(save) => saves.push((saver.clone(), save)),
                 }
             }
-            if bytes >= BATCH_BYTES {
+            if bytes >= limit {
                 break;
             }
         }
@@ -65,6 +68,7 @@ fn write(node: &Node, handed: Receiver<Handed>) -> Result<()> {
             node.disk.append(&writes)?;
         }
         let took = began.elapsed();
+        limit = limit_after(bytes, took);
         for (replica_thread, number) in mem::take(&mut last_numbers) {
             let port = &node.replica_threads[replica_thread];
             port.inbox.push(Input::Written(number));
@@ -74,6 +78,12 @@ fn write(node: &Node, handed: Receiver<Handed>) -> Result<()> {
         saves.drain(..).for_each(|(saver, save)| drop(saver.send(save)));
     }
     Ok(())
+}
+
+/// Each batch pays for two syncs, so a disk whose syncs are slow keeps up only with large batches. A disk whose bytes are
+/// slow gains nothing by those, and would seem to hang.
+fn limit_after(bytes: usize, took: Duration) -> usize {
+    ((bytes as f64 * BATCH_TIME.div_duration_f64(took)) as usize).clamp(LEAST_BATCH_BYTES, MOST_BATCH_BYTES)
 }
 
 /// Whether every replica is part of a partition that serves, and has read all the blobs that its rows name.
@@ -132,5 +142,25 @@ pub(super) fn purge(disk: &StoreDisk, ports: &[Port], thrifty: bool) -> Result<(
             Ok(())
         }
         purged => purged,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The size of the tenth full batch, and how long it takes.
+    fn tenth_batch(sync: Duration, bytes_a_second: f64) -> (usize, Duration) {
+        let took = |bytes| 2 * sync + Duration::from_secs_f64(bytes as f64 / bytes_a_second);
+        let bytes = (1..10).fold(limit_after(0, Duration::ZERO), |bytes, _| limit_after(bytes, took(bytes)));
+        (bytes, took(bytes))
+    }
+
+    #[test]
+    fn batches_grow_where_syncs_are_slow_and_not_where_bytes_are() {
+        let (bytes, took) = tenth_batch(Duration::from_millis(50), 400e6);
+        assert!(bytes as f64 / took.as_secs_f64() > 200e6, "{bytes} bytes in {took:?}");
+        assert_eq!(tenth_batch(Duration::from_millis(1), 5e6).0, LEAST_BATCH_BYTES);
+        assert_eq!(tenth_batch(Duration::ZERO, 5e9).0, MOST_BATCH_BYTES);
     }
 }
