@@ -28,7 +28,6 @@ These leads [have been settled](leads-settled.md#who-may-get-in), or are known i
 | `many-jobs-read-little-locally` | Among [120 jobs on 240 machines](runs/true-bytes-on-machines.md#240-machines), 24% of the large reads were local. It was not traced. From reading: a job with a rival is placed on all partitions, and an input counts as near only while its writer stays at the reader's partition. |
 | `slow-store-link-costs-five-seconds` | One store's link at 20 Mbit/s took a bytes run from 5.5 s to 10.9, and one link that loses 5% of its packets to 7.7. Single runs, on eight machines in namespaces. |
 | `unwritten-room-stays` | Room that a holder has allocated, and that a crash left unwritten, is freed only with its volume. From reading. |
-| `laggard-is-sent-too-much` | A store with a slow disk and all partitions fell behind for good, and received four times what it wrote. When majorities came to need it, [the bad night nearly stood for 40 s](runs/bad-and-sick-nights.md#the-bad-night), and live workers' tasks ran again. Seen once, on machines. |
 | `repair-does-not-yield` | Twelve copies at once slowed their receivers' syncs to 60 to 250 ms, and [those gave their leaderships to one store](bad-night-on-machines.md#not-done). That file has four more leads. |
 | `silent-full-store-stops-submissions` | A slowed store that was nearly out of disk stopped answering, and [all submissions went on waiting for it](runs/release-0.3-on-machines.md#the-bad-night). Seen once. |
 | `starved-nodes-rerun-tasks` | On machines that are [far short of cores](where-the-time-goes.md#a-thousand-nodes-at-b7b1f2df), workers lose their leases, and a task that loses six fails. |

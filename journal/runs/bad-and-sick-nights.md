@@ -31,7 +31,7 @@ The seeds differ, and so do the victims. **So the two runs do not show whether t
 In the second, the slow disk fell to store 5, which is alone in its zone. The night kept its pace for 210 s, through the drain, two empty stores and the cut. But store 5 was sent its first checkpoint after 46 s, and 24 in the first 330 s.
 From then on it received 370 to 480 MB/s and wrote about 115, where the other store with all partitions received 165 and wrote as much. Checkpoints are too few for that, so entries or deltas were probably sent to it repeatedly. We did not trace that.
 At 210 s it was up to 3,500 entries behind, and store 3 came back empty. With one zone cut off, majorities now needed store 5. For 40 s the cluster made a tenth of its rate, and store 3 received nothing for 55 s.
-This is the lead `laggard-is-sent-too-much`.
+It [has since been traced](../bugs/laggard-is-sent-too-much.md).
 
 The cut stores are given up only as the pace ends, so only the second run had their repair beside work. The rate was then 18,000 to 42,000 a second, with a backlog waiting.
 
