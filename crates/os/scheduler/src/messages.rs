@@ -82,6 +82,9 @@ pub struct Share {
     pub(crate) additions: Additions<Content>,
     #[serde(with = "Since::<12>")]
     pub(crate) reuses: bool,
+    /// Whether they come from a task, and not from a client.
+    #[serde(with = "Since::<15>")]
+    pub(crate) are_spawned: bool,
 }
 
 impl Share {

@@ -36,13 +36,14 @@ struct World {
     /// The number of the next batch from one partition to another.
     delivered: BTreeMap<(usize, usize), u64>,
     room: Option<Room>,
+    tasks_run: usize,
 }
 
 impl World {
     fn new() -> World {
         let map = ClusterMap::bootstrap(vec![Store::new(NodeId(1), "nowhere", "")], 1, PARTITIONS as u16, 0);
         let databases = map.partitions.keys().map(|&id| Database::new(&OS, id, map.clone())).collect();
-        World { databases, calls: 0, delivered: BTreeMap::new(), room: None }
+        World { databases, calls: 0, delivered: BTreeMap::new(), room: None, tasks_run: 0 }
     }
 
     fn call(&mut self, at: usize, call: impl Into<Call>) -> Answer {
@@ -101,6 +102,7 @@ impl World {
         let assignments = self.databases[at].os().scheduler.assignments(session, 0);
         let reports: Vec<_> =
             assignments.iter().flat_map(|assignments| &assignments.assignments).map(spawn_two).collect();
+        self.tasks_run += reports.len();
         for _ in 0..2 {
             let _ = self.call(at, exchange(None, true, reports.clone()));
         }
@@ -222,4 +224,41 @@ fn a_spawning_job_fails_if_it_goes_on_growing_while_its_tasks_take_more_disk_tha
     assert_eq!(end(Some(10 << 20), "spawns nothing", 3), JobState::Done);
     assert_eq!(end(Some(10 << 20), "/", 1), JobState::Done);
     assert_eq!(end(Some(0), "/", 3), JobState::Done);
+}
+
+#[test]
+fn a_runaway_on_a_small_disk_fails_at_once_on_all_its_partitions() {
+    let mut world = World::new();
+    let ample = 1 << 30;
+    world.room = Some(Room { now: ample, assured: ample, disk_is_short: false, disk_left: Some(40 << 20) });
+    world
+        .call(0, BeginJob { name: "job".into(), key: Default::default(), user: None, reuses: false })
+        .unwrap();
+    world.deliver_all();
+    let work = Encoded::from_bytes(vec![0; 50_000].into());
+    for wave in 0..2 {
+        let large = |number| NamedTask { work: work.clone(), ..task(&format!("{wave}{number:09}"), None) };
+        let first = |number| NamedTask { priority: 1, ..task(&format!("/{wave}{number:02}"), None) };
+        for task in (0..300).map(large).chain((0..80).map(first)) {
+            let additions = Additions { constants: Vec::new(), tasks: vec![task] };
+            let sender = 1 + world.calls as usize % PARTITIONS;
+            world.call(sender, Grow { job: JOB, additions }).unwrap();
+        }
+        world.deliver_all();
+        // A worker stays at one partition at a time.
+        (0..10).for_each(|_| world.work(1));
+        world.deliver_all();
+    }
+    let tasks_run = world.tasks_run;
+    world.call(0, CloseJob { job: JOB }).unwrap();
+    for _ in 0..200 {
+        world.deliver_all();
+        (1..=PARTITIONS).for_each(|at| world.work(at));
+        if world.job().state != JobState::Running {
+            break;
+        }
+    }
+    assert_eq!(world.job().state, JobState::Failed);
+    // Each partition judges when the next spawned task comes to it.
+    assert!(world.tasks_run < tasks_run + 2 * PARTITIONS, "{tasks_run} {}", world.tasks_run);
 }

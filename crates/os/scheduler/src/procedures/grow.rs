@@ -22,7 +22,7 @@ impl Run<Scheduler> for Grow {
         let mut part = scheduler.edit_part(self.job).ok_or(JobRefusal::NoSuchJob)?;
         let additions = txn.adopt(|adoption| adopt_additions(adoption, self.additions))?;
 
-        part.send_additions(txn, additions);
+        part.send_additions(txn, additions, false);
         Ok(())
     }
 }

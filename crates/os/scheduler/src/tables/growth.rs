@@ -27,7 +27,7 @@ pub struct Growth {
     /// The size of all the tasks that have been added here.
     #[since(15)]
     pub(crate) added_bytes: u64,
-    /// While its unfinished tasks take more of a store's disk than is left: the least that they have taken.
+    /// While its unfinished tasks take over half as much of a store's disk as is left: the least that they have taken.
     #[since(15)]
     pub(crate) outgrew_disk_at: Option<u64>,
     /// The round in which the job was found to spawn more tasks than the stores have room for.

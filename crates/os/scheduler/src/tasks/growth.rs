@@ -30,8 +30,10 @@ const STEM_BYTES: usize = MAX_ID_BYTES - 22;
 const ID_TRIES: u64 = 4096;
 /// About what a task's rows take on disk, beside what it was added with.
 const ROW_BYTES: u64 = 128;
-/// A job that grows by less is not what fills a disk.
-const LEAST_RUNAWAY_BYTES: u64 = 32 << 20;
+/// A checkpoint is written beside the log and the checkpoint that it replaces, so rows need their room twice.
+const COPIES: u64 = 2;
+/// A job has gone on growing if it has grown by so much, or by a quarter.
+const RUNAWAY_BYTES: u64 = 32 << 20;
 const RAN_AWAY: &str = "its job spawns more tasks than the stores' disks have room for; \
                         if that is meant, make room and run `tablestack job retry`";
 
@@ -73,9 +75,10 @@ impl Part {
 }
 
 impl PartMut<'_> {
-    /// A task has spawned others. The job has *run away* if its tasks that are not done take more of a store's disk than is
-    /// left, and it has gone on growing since. It would soon stop all jobs, so its tasks fail from now on, until it is retried.
-    pub(crate) fn watch_for_runaway(&mut self, system: &System) {
+    /// Spawned tasks have come. The job has *run away* if its tasks that are not done take more of a store's disk than is
+    /// left, and it has gone on growing since they took half as much. It would soon stop all jobs, so its tasks fail from now
+    /// on, until it is retried. Failed tasks keep their room, so that must happen before the disk is full.
+    fn watch_for_runaway(&mut self, system: &System) {
         let Some(left) = system.header().room.and_then(|room| room.disk_left) else { return };
         let Progress { tasks, done, .. } = self.progress;
         let undone = tasks.saturating_sub(done);
@@ -84,12 +87,11 @@ impl PartMut<'_> {
         let map = system.map();
         let replicas = self.growth.homes.iter().filter_map(|home| map.partitions.get(home));
         let each = replicas.map(|it| it.replicas.len()).sum::<usize>().div_ceil(map.members().count().max(1));
-        let bytes = bytes_here.saturating_mul(each as u64);
-        // If nothing is left before the job has outgrown it, something else has filled the disk.
-        let has_outgrown = bytes > left && (left > 0 || self.growth.outgrew_disk_at.is_some());
-        let least = has_outgrown.then(|| bytes.min(self.growth.outgrew_disk_at.unwrap_or(u64::MAX)));
-        self.growth.outgrew_disk_at = least;
-        if least.is_some_and(|least| bytes - least > LEAST_RUNAWAY_BYTES) {
+        let bytes = bytes_here.saturating_mul(COPIES * each as u64);
+        let least = self.growth.outgrew_disk_at.unwrap_or(bytes).min(bytes);
+        // Growth does not count while nothing is left, since something else may have filled the disk.
+        self.growth.outgrew_disk_at = (left > 0 && bytes > left / 2).then_some(least);
+        if bytes > left && bytes - least > RUNAWAY_BYTES.min(least / 4) {
             self.growth.ran_away_in = Some(self.round);
         }
     }
@@ -104,7 +106,7 @@ impl PartMut<'_> {
     }
 
     /// Sends each of the additions to its home.
-    pub(crate) fn send_additions(&mut self, txn: &mut Txn, additions: Additions<Content>) {
+    pub(crate) fn send_additions(&mut self, txn: &mut Txn, additions: Additions<Content>, are_spawned: bool) {
         let access = self.growth.access();
         let mut shares = Shares::default();
         for (id, body) in additions.constants {
@@ -117,7 +119,8 @@ impl PartMut<'_> {
         for (to, shares) in shares.0 {
             *self.growth.tally.sent.entry(to).or_default() += shares.len() as u64;
             for (_, additions) in shares {
-                let share = Box::new(Share { access: access.clone(), additions, reuses: self.reuses });
+                let share =
+                    Box::new(Share { access: access.clone(), additions, reuses: self.reuses, are_spawned });
                 txn.send(to, &SchedulerMessage::Added(self.job, share));
             }
         }
@@ -126,7 +129,7 @@ impl PartMut<'_> {
     pub(crate) fn take_share(
         &mut self,
         txn: &mut Txn,
-        Share { access, additions, reuses }: Share,
+        Share { access, additions, reuses, are_spawned }: Share,
     ) -> Result<(), OutOfNumbers> {
         self.growth.begin(access);
         self.reuses = reuses;
@@ -138,7 +141,12 @@ impl PartMut<'_> {
         for (id, body) in additions.constants {
             self.keep(txn, Kept::Constant(id), body);
         }
-        additions.tasks.into_iter().try_for_each(|task| self.add_named(txn, task))
+        let has_spawn = are_spawned && !additions.tasks.is_empty() && txn.format().has::<15>();
+        additions.tasks.into_iter().try_for_each(|task| self.add_named(txn, task))?;
+        if has_spawn {
+            self.watch_for_runaway(txn);
+        }
+        Ok(())
     }
 
     /// Adds a task, or else a failed one in its place if a different task has its id.

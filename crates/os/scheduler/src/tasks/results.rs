@@ -31,10 +31,7 @@ impl PartMut<'_> {
         }
         let remote = self.send_mail(cx, number, effects.sends);
         if let Some(yields) = effects.yields {
-            if !yields.additions.tasks.is_empty() {
-                self.watch_for_runaway(cx.txn);
-            }
-            self.send_additions(cx.txn, yields.additions);
+            self.send_additions(cx.txn, yields.additions, true);
         }
         remote > 0
     }
