@@ -139,6 +139,10 @@ impl Task for Running {
         }
     }
 
+    fn waited_until(&self, now: Instant) -> Option<Instant> {
+        self.programs.as_deref().map(|it| it.standing.began.get().copied().unwrap_or(now))
+    }
+
     fn is_saving(&self) -> bool {
         self.programs.as_deref().is_some_and(|it| it.standing.saves.load(Ordering::Relaxed))
     }

@@ -10,8 +10,9 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 pub struct Turns {
     at_a_time: NonZeroU32,
@@ -23,6 +24,8 @@ pub struct Turns {
 /// What a ledger sees of one task's wait.
 #[derive(Default)]
 pub struct Standing {
+    /// When its own work began.
+    pub began: OnceLock<Instant>,
     /// Its work is over, and has left bytes for holders.
     pub saves: AtomicBool,
     pub waits: AtomicBool,

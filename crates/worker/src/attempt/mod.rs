@@ -254,6 +254,7 @@ impl Attempt {
     /// Notes that the task's own work begins now.
     pub fn begin_work(&mut self) {
         self.stopwatch = Some(Stopwatch::start(&self.workshop.client));
+        self.standing.iter().for_each(|standing| _ = standing.began.set(tokio::time::Instant::now()));
     }
 
     /// Notes that its work is over, and has left so many bytes for holders.

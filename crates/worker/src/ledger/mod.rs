@@ -75,6 +75,10 @@ pub trait Task {
     fn stays_for_turn(&self) -> bool {
         false
     }
+    /// Until when it has waited for a turn and for its inputs, if it does that before its work.
+    fn waited_until(&self, _now: Instant) -> Option<Instant> {
+        None
+    }
     /// Whether it is known to have only its outputs left to save, though it may still hold its slots.
     fn is_saving(&self) -> bool {
         false

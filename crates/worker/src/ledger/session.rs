@@ -438,7 +438,7 @@ impl<T: Task> Session<T> {
         let Started { task, slots, since, stake, .. } = self.running.get_mut(&lease_id)?;
         let held = now - since.take()?;
         task.vacate();
-        stake.note_saving(now);
+        stake.review(task, true, now);
         self.busy -= *slots;
         self.vacated += u64::from(*slots);
         Some((*slots, held))
@@ -459,7 +459,7 @@ impl<T: Task> Session<T> {
 
     /// Returns the tasks that it has abandoned.
     pub fn abandon_small_stakes(&mut self, now: Instant) -> Vec<TaskKey> {
-        self.running.values_mut().filter(|it| it.task.is_saving()).for_each(|it| it.stake.note_saving(now));
+        self.running.values_mut().for_each(|it| it.stake.review(&it.task, false, now));
         let small = self.running.iter().filter(|(_, started)| started.stake.is_small(now));
         let small = Vec::from_iter(small.map(|(&lease_id, started)| (lease_id, started.stake.task)));
         small.iter().for_each(|&(lease_id, _)| self.abandon(lease_id));

@@ -12,14 +12,14 @@
 use super::{Ledger, Task};
 use std::time::Duration;
 use tablestack_protocol::exchange::Assignment;
-use tablestack_protocol::{JobId, PartitionId, TaskNumber};
+use tablestack_protocol::tasks::Kind;
+use tablestack_protocol::{JobId, PartitionId, TaskNumber, codec};
 use tokio::time::Instant;
 
 /// The rest doubles if the machine is found to be slow again within the longest.
 pub const FIRST_REST: Duration = Duration::from_secs(15);
 const LONGEST_REST: Duration = Duration::from_secs(120);
-/// An attempt that began no longer ago is repeated, whatever it is doing. That covers those that have waited for their
-/// inputs ever since the link became slow.
+/// An attempt whose work began no longer ago is repeated, whatever it is doing.
 pub const YOUNG: Duration = Duration::from_secs(10);
 /// A later attempt stays, since there may be no other machine for it.
 const ATTEMPTS_GIVEN_UP: u32 = 2;
@@ -54,22 +54,33 @@ pub struct Stake {
     pub task: (JobId, TaskNumber),
     may_repeat: bool,
     began: Instant,
-    saving_since: Option<Instant>,
+    /// For how long it works in all, once that is known. The rest of its time goes into moving bytes.
+    work: Option<Duration>,
 }
 
 impl Stake {
     pub fn of(assignment: &Assignment, now: Instant) -> Stake {
         let may_repeat = !assignment.runs_once && assignment.attempt <= ATTEMPTS_GIVEN_UP;
-        Stake { task: (assignment.job, assignment.task), may_repeat, began: now, saving_since: None }
+        // A `sim` task's sleep comes right after its kind, and the rest can be long.
+        let work = match codec::decode_versioned(assignment.work.bytes()) {
+            Ok((Kind::Sim, sleep_ms)) => Some(Duration::from_millis(sleep_ms)),
+            Ok((Kind::Collect, _)) => Some(Duration::ZERO),
+            _ => None,
+        };
+        Stake { task: (assignment.job, assignment.task), may_repeat, began: now, work }
     }
 
-    pub fn note_saving(&mut self, now: Instant) {
-        self.saving_since.get_or_insert(now);
+    /// `has_vacated` tells that its work is over.
+    pub fn review(&mut self, task: &impl Task, has_vacated: bool, now: Instant) {
+        self.began = task.waited_until(now).unwrap_or(self.began);
+        if has_vacated || task.is_saving() {
+            self.work.get_or_insert(now - self.began);
+        }
     }
 
     pub fn is_small(self, now: Instant) -> bool {
-        self.may_repeat
-            && (now - self.began <= YOUNG || self.saving_since.is_some_and(|at| now - at >= at - self.began))
+        let age = now - self.began;
+        self.may_repeat && (age <= YOUNG || self.work.is_some_and(|work| age / 2 >= work))
     }
 }
 

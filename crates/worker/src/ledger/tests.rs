@@ -35,6 +35,7 @@ struct Tasks {
     held: Cell<usize>,
     have_processes: Cell<bool>,
     await_turns: bool,
+    waited_until: Cell<Option<Instant>>,
 }
 
 impl Task for Rc<Tasks> {
@@ -44,6 +45,10 @@ impl Task for Rc<Tasks> {
 
     fn awaits_turn(&self) -> bool {
         self.await_turns
+    }
+
+    fn waited_until(&self, now: Instant) -> Option<Instant> {
+        self.waited_until.get().map(|until| until.min(now))
     }
 
     fn hold(&mut self) {
@@ -729,6 +734,30 @@ fn a_slow_worker_abandons_what_is_cheap_to_repeat_and_may_be_repeated() {
     scenario.pass_in_touch(2 * YOUNG);
     scenario.ledger.on_slowness(scenario.now);
     assert_eq!((abandoned(&scenario.exchange()), scenario.tasks_alive()), (vec![1], 3));
+}
+
+#[test]
+fn a_slow_worker_does_not_take_a_wait_for_inputs_for_work() {
+    for (wait, left) in [(5 * YOUNG, 0), (5 * YOUNG / 2, 0), (YOUNG, 1)] {
+        let (mut scenario, _) = Scenario::running(0..1);
+        scenario.task.waited_until.set(Some(scenario.now + wait));
+        scenario.pass_in_touch(3 * YOUNG);
+        scenario.ledger.on_slowness(scenario.now);
+        assert_eq!(scenario.tasks_alive(), left, "{wait:?}");
+    }
+}
+
+#[test]
+fn a_slow_worker_abandons_a_built_in_task_that_has_moved_bytes_for_longer_than_it_sleeps() {
+    let (mut scenario, session) = Scenario::running(0..0);
+    let mut tasks = assignments(session, 0..3);
+    let sim = |sleep_ms| Work::Sim { sleep_ms, outputs: Default::default() };
+    let works = [sim(2000), sim(15_000), Work::Collect { outputs: Default::default() }];
+    iter::zip(&mut tasks.assignments, &works).for_each(|(task, work)| task.work = Encoded::new(work));
+    scenario.on_assignments(tasks);
+    scenario.pass_in_touch(2 * YOUNG);
+    scenario.ledger.on_slowness(scenario.now);
+    assert_eq!(abandoned(&scenario.exchange()), [0, 2]);
 }
 
 #[test]
