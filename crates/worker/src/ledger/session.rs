@@ -457,9 +457,13 @@ impl<T: Task> Session<T> {
         Some((slots, since))
     }
 
-    /// Returns the tasks that it has abandoned.
-    pub fn abandon_small_stakes(&mut self, now: Instant) -> Vec<TaskKey> {
+    pub fn review_stakes(&mut self, now: Instant) -> impl Iterator<Item = Stake> {
         self.running.values_mut().for_each(|it| it.stake.review(&it.task, false, now));
+        self.running.values().map(|it| it.stake)
+    }
+
+    /// Goes by the latest review. Returns the tasks that it has abandoned.
+    pub fn abandon_small_stakes(&mut self, now: Instant) -> Vec<TaskKey> {
         let small = self.running.iter().filter(|(_, started)| started.stake.is_small(now));
         let small = Vec::from_iter(small.map(|(&lease_id, started)| (lease_id, started.stake.task)));
         small.iter().for_each(|&(lease_id, _)| self.abandon(lease_id));

@@ -7,7 +7,8 @@
 //! longer than it had worked. That is the rule of ski rental, which costs at most twice what hindsight would.
 //!
 //! A task that is still there after the rest has found no other machine, as if this one has the only GPU. The worker is then
-//! *needed*, and heeds no verdict for a while.
+//! *needed*, and heeds no verdict for a while. Only a task that it has given up can show that. So it does not rest while all
+//! its attempts are worth their wait.
 
 use super::{Ledger, Task};
 use std::time::Duration;
@@ -78,9 +79,13 @@ impl Stake {
         }
     }
 
-    pub fn is_small(self, now: Instant) -> bool {
+    fn is_cheap(self, now: Instant) -> bool {
         let age = now - self.began;
-        self.may_repeat && (age <= YOUNG || self.work.is_some_and(|work| age / 2 >= work))
+        age <= YOUNG || self.work.is_some_and(|work| age / 2 >= work)
+    }
+
+    pub fn is_small(self, now: Instant) -> bool {
+        self.may_repeat && self.is_cheap(now)
     }
 }
 
@@ -96,6 +101,10 @@ impl<T: Task> Ledger<T> {
 
     pub fn on_slowness(&mut self, now: Instant) {
         if self.rest.needed_until.is_some_and(|until| now < until) {
+            return;
+        }
+        let stakes = Vec::from_iter(self.sessions.iter_mut().flat_map(|it| it.review_stakes(now)));
+        if !stakes.is_empty() && !stakes.iter().any(|stake| stake.is_cheap(now)) {
             return;
         }
         if !self.rest.lasts(now) {

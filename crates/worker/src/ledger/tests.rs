@@ -798,6 +798,19 @@ fn a_slow_worker_keeps_a_task_that_no_other_has_taken_during_its_rest() {
 }
 
 #[test]
+fn a_slow_worker_rests_only_once_its_long_task_has_saved_for_longer_than_it_worked() {
+    let (mut scenario, session) = Scenario::running(0..1);
+    scenario.pass_in_touch(2 * YOUNG);
+    scenario.ledger.vacate(session, 0, scenario.now);
+    for (saving, is_too_long) in [(YOUNG, false), (2 * YOUNG, true)] {
+        scenario.pass_in_touch(saving);
+        scenario.ledger.on_slowness(scenario.now);
+        let rests = scenario.ledger.rest.lasts(scenario.now);
+        assert_eq!((rests, scenario.tasks_alive() == 0), (is_too_long, is_too_long));
+    }
+}
+
+#[test]
 fn tasks_that_wait_for_turns_make_way_for_an_urgent_one() {
     let (mut scenario, session) = crowded();
     let mut urgent = assignments(session, 8..9);
