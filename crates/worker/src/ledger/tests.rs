@@ -35,6 +35,7 @@ struct Tasks {
     held: Cell<usize>,
     have_processes: Cell<bool>,
     await_turns: bool,
+    waited_until: Cell<Option<Instant>>,
 }
 
 impl Task for Rc<Tasks> {
@@ -44,6 +45,10 @@ impl Task for Rc<Tasks> {
 
     fn awaits_turn(&self) -> bool {
         self.await_turns
+    }
+
+    fn waited_until(&self, now: Instant) -> Option<Instant> {
+        self.waited_until.get().map(|until| until.min(now))
     }
 
     fn hold(&mut self) {
@@ -732,6 +737,30 @@ fn a_slow_worker_abandons_what_is_cheap_to_repeat_and_may_be_repeated() {
 }
 
 #[test]
+fn a_slow_worker_does_not_take_a_wait_for_inputs_for_work() {
+    for (wait, left) in [(5 * YOUNG, 0), (5 * YOUNG / 2, 0), (YOUNG, 1)] {
+        let (mut scenario, _) = Scenario::running(0..1);
+        scenario.task.waited_until.set(Some(scenario.now + wait));
+        scenario.pass_in_touch(3 * YOUNG);
+        scenario.ledger.on_slowness(scenario.now);
+        assert_eq!(scenario.tasks_alive(), left, "{wait:?}");
+    }
+}
+
+#[test]
+fn a_slow_worker_abandons_a_built_in_task_that_has_moved_bytes_for_longer_than_it_sleeps() {
+    let (mut scenario, session) = Scenario::running(0..0);
+    let mut tasks = assignments(session, 0..3);
+    let sim = |sleep_ms| Work::Sim { sleep_ms, outputs: Default::default() };
+    let works = [sim(2000), sim(15_000), Work::Collect { outputs: Default::default() }];
+    iter::zip(&mut tasks.assignments, &works).for_each(|(task, work)| task.work = Encoded::new(work));
+    scenario.on_assignments(tasks);
+    scenario.pass_in_touch(2 * YOUNG);
+    scenario.ledger.on_slowness(scenario.now);
+    assert_eq!(abandoned(&scenario.exchange()), [0, 2]);
+}
+
+#[test]
 fn a_slow_worker_rests_ever_longer_and_comes_back_with_one_slot() {
     let (mut scenario, mut session) = Scenario::running(0..0);
     for rest in [FIRST_REST, 2 * FIRST_REST] {
@@ -766,6 +795,19 @@ fn a_slow_worker_keeps_a_task_that_no_other_has_taken_during_its_rest() {
     scenario.on_assignments(assignments(scenario.ledger.last_stay, 0..1));
     scenario.ledger.on_slowness(scenario.now);
     assert!(scenario.tasks_alive() == 1 && !scenario.ledger.rest.lasts(scenario.now));
+}
+
+#[test]
+fn a_slow_worker_rests_only_once_its_long_task_has_saved_for_longer_than_it_worked() {
+    let (mut scenario, session) = Scenario::running(0..1);
+    scenario.pass_in_touch(2 * YOUNG);
+    scenario.ledger.vacate(session, 0, scenario.now);
+    for (saving, is_too_long) in [(YOUNG, false), (2 * YOUNG, true)] {
+        scenario.pass_in_touch(saving);
+        scenario.ledger.on_slowness(scenario.now);
+        let rests = scenario.ledger.rest.lasts(scenario.now);
+        assert_eq!((rests, scenario.tasks_alive() == 0), (is_too_long, is_too_long));
+    }
 }
 
 #[test]
