@@ -8,7 +8,7 @@
 
 use super::Holders;
 use super::domains::share_host;
-use super::rings::{HOSTS, MACHINES, STORES, ZONES, mix, position};
+use super::rings::{HOSTS, MACHINES, STORES, ZONES, mix, position, within_rank};
 use std::cmp::{Reverse, max_by_key};
 use tablestack_wire::HolderId;
 use tablestack_wire::holders::Holder;
@@ -319,6 +319,8 @@ impl Holders {
 
     fn neighbours(&self, ring: u8, point: u64, excluded: &[HolderId]) -> Vec<Member<'_>> {
         let skipped = (point % SKIPS) as usize;
+        let next = self.members(self.around(ring, point).take(1)).pop();
+        let point = next.map_or(point, |next| within_rank(ring, point, next));
         let around = self.around(ring, point).filter(|holder| !excluded.contains(holder));
         let mut holders = Vec::from_iter(around.take(skipped + NEIGHBOURS));
         let first = skipped.checked_rem(holders.len()).unwrap_or(0);

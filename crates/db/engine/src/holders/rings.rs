@@ -40,6 +40,13 @@ pub(super) fn position(ring: u8, (holder, row): (HolderId, &Holder)) -> u64 {
     }
 }
 
+/// The holders of one rank stand close together, so a point would nearly always lie before the first of them. This moves it
+/// in among those of the `next` holder's rank.
+pub(super) fn within_rank(ring: u8, point: u64, next: (HolderId, &Holder)) -> u64 {
+    let low = u64::from(u32::MAX);
+    if ring == 0 && next.1.rank > 0 { position(ring, next) & !low | point & low } else { point }
+}
+
 impl Holders {
     /// A holder keeps its rank, so that the sets of holders stay few. A newcomer fills the first gap in its zone.
     pub(crate) fn rank_for(&self, holder: HolderId, zone: &str) -> u32 {

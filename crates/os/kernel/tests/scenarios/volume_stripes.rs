@@ -283,6 +283,14 @@ fn a_few_zones_share_stripes_evenly_and_a_newcomer_takes_the_place_of_a_dead_hol
 }
 
 #[test]
+fn a_writer_without_a_holder_reaches_each_of_many_zones() {
+    let mut farm = Farm::in_zones((0..300).map(|number| number % 150));
+    farm.raise();
+    let holders = (0..2000).flat_map(|_| farm.open_from(1000, Vec::new()).holders).map(|it| it.holder);
+    assert_eq!(BTreeSet::from_iter(holders).len(), 300);
+}
+
+#[test]
 fn for_fewer_copies_nothing_is_dropped_until_those_that_stay_have_been_read_back() {
     for (holders, files) in [(4, 3), (7, 6)] {
         let mut farm = Farm::in_zones(vec![0; holders]);
