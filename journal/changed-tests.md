@@ -230,5 +230,7 @@ Drafts that were never committed are known only from their authors' words.
 
 | test | why it was wrong | now |
 | --- | --- | --- |
-| `a_checkpoint_brings_the_pieces_that_its_receiver_has_damaged` | It put six files past a paused follower, and waited for a checkpoint. The leader's window of 16 MiB carries four, and the log is dropped up to two files late. So the follower could catch up by the log, as it did. That is from the code and the logs | It puts five files for the window, and then outruns the log. The assertions are the same |
+| `a_checkpoint_brings_the_pieces_that_its_receiver_has_damaged` | It put six files past a paused follower, and waited for a checkpoint. The leader's window of 16 MiB carries four, and the log is dropped up to two files late. So the follower could catch up by the log, as it did. That is from the code and the logs | It puts five files for the window, more for a kept log that earlier transfers have doubled, and then outruns the log. The assertions are the same |
 | `a_teams_large_tree_is_counted_in_little_memory_and_lifts_no_ceiling` | Its query could run beside the store's own count of that tree, and both share 24 MiB. Alone the query passed 15 times of 15, and in pairs 16 of 20 | It sets the ceiling after its query. It waits for the event, whose query runs beside a count that exhausts the memory, and also demands its team |
+
+Another model read both, and found the old tests wrong and the new ones as strict. The files for the doubled log are its remedy.

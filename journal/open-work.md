@@ -4,11 +4,12 @@ What is left of the fixes and the speed work for format 15.
 
 ## First
 
-1. **Play the bad night and the sick night again.** [The latest run of each](runs/bad-and-sick-nights.md) missed its targets, and the fixes since have not run on machines. Seed 12 puts the slow disk on a store with every partition.
+1. **Play the bad night and the sick night again.** [The latest run of each](runs/bad-and-sick-nights.md) missed its targets, and the fixes since have not run on machines. Seed 12 puts the slow disk on a store with every partition, [which fell behind](bugs/laggard-is-sent-too-much.md).
 2. **Have testers try what only its authors have.**
    - The second fixes of Python's [imported objects and registries](bugs/fixes-of-registries-and-imports-missed-and-refused.md), which go by names in the code and may refuse plain use, and of [temporary outputs that a later job takes over](bugs/merge-lacks-a-file-taken-for-temporary.md).
    - [Sessions that never hear of their leases](bugs/worker-keeps-leases-that-it-never-hears-of.md), on thin links and under overload. [A zone's cut](bugs/zone-cut-returns-tasks.md), with two zones too. [Many zones](bugs/many-zones-leave-holders-empty.md).
    - [Stuck programs](bugs/hung-device-keeps-its-tasks-for-ever.md), and the examination's direct write on a busy disk. [Stuttering disks](bugs/stuttering-disk-keeps-its-leaderships.md). [Blind workers](bugs/two-blind-workers-stop-all-readers.md) beside a file that really is lost.
+   - [What a follower that is behind is sent](bugs/laggard-is-sent-too-much.md), on lossy links too, and the larger batches on a slow disk.
    - The rule for runaway spawns, and those for slow machines, in their last forms. Parked calls on [slow links](bugs/tree-put-gives-up-on-a-slow-link.md), under pauses.
    - Nobody has tried a leap of a worker's wall clock, a job of millions of tasks beside faults, full holders, or Nextflow, Cromwell and Toil on this code.
 3. **For the release:** record format 15's real folders and pin its fixture, repeat the recorded check on a quiet machine, time the final build against `e2210dd9` and `a01566d`, run `scripts/known-issues` and `scripts/audit`, and try the README in a fresh clone, from a wheel and from a git URL.
@@ -48,12 +49,12 @@ No bad or sick night lasted ten minutes, since the stores' disks do not hold tha
 | `preempted-reader-may-see-padding`, `live-pid-lock-looks-stale`, `directory-lock-covers-only-the-mount` | wrong | Likewise |
 | `fast-clock-adds-a-line` | wrong | It was a lead, and now has a script. No new code |
 | `same-bytes-mix-two-runs-lineage` | wrong | Designs on paper. No code |
-| what is left of Python's imported objects | wrong | Three rounds of fixes. A change to only private attributes is still silent, and so are [registries of installed packages or in closures](copying-classes.md) |
+| `changed-private-attribute-goes-unnoticed` | wrong | It is what [three rounds of fixes](copying-classes.md) of Python's imported objects have left |
 | `copied-credential-not-hidden`, `slurm-user-name-is-believed` | hole | Each is mended for one case |
 | `program-from-before-any-directory-reads-teams`, `cleaned-scratch-shows-briefly` | hole | Designs on paper. No code |
 
 [Thirteen leads](open-leads.md#data-may-be-lost-or-an-answer-wrong) may lose data or answer wrongly, and have no script.
-Eleven more showed in a try, and [were settled](leads-settled.md) with no change of code: seven holes, a killed command that takes effect later, a refused `>`, a touched output, and an edited object that `fs get` skips. For five of them the manual gained a sentence, which is no fix.
+Eleven more showed in a try, and [were settled](leads-settled.md) with no change of code: seven holes, a killed command that takes effect later, a refused `>`, a touched output, and an edited object that `fs get` skips. For five of them the manual gained a sentence, which is no fix. [The promises](../checks/PROMISES.md) count them as broken where they break one.
 Six older cases were judged no bug, since [a shell or a process pool does the same](like-a-pool.md).
 
 ## Work that stops or repeats
@@ -63,6 +64,7 @@ Six older cases were judged no bug, since [a shell or a process pool does the sa
 | `restart-of-stores-loses-live-workers` | A fix weakened the promise of 10 s, and gained nothing in release builds. It was undone |
 | `slow-disks-rerun-tasks` | Three more designs failed on paper. No code |
 | `released-night-stalls-tight-stores`, `shuffled-job-stalls-stores-short-of-memory` | The first is new, and had no attempt. The second still shows |
+| `takeover-fails-an-unrelated-job`, `failed-runaway-fills-a-nearly-full-disk` | What two fixes have left. A fix caused the first |
 | `short-tasks-use-little-of-a-teams-ceiling` | An attempt failed. Six other bugs of ceilings are fixed |
 
 The README's other known issues had no new attempt. `wide-senders-double-a-stores-memory` is closed, but two of five runs were still over a quarter above the limit.
@@ -87,14 +89,15 @@ Models that had not written `e2210dd9` left 168 scripts, and earlier ones 225. T
 | one, of the other fixes, at `58d79661` | 0 | 8 | 3 | 0 | 3 | 6 | parts of 2 |
 | one, of the faster saving | 1 | 0 | 0 | 0 | 0 | 0 | 1 |
 | three, of `ae769f58`, one of them at the limits | 0 | 10 | 0 | 3 | 10 | 11 | 1 |
-| two, of the fixes of those | 0 | 4 | 1 | 4 | 6 | 6 | OPEN2 |
+| two, of the fixes of those | 0 | 4 | 1 | 4 | 6 | 6 | parts of 3 |
 
 [The latest recorded check](runs/check-at-ae769f58.md) found no loss or wrong answer, at a light load.
 
 ## Tests
 
-- CI failed once for [a lock that a child process kept](bugs/dropped-folder-stays-locked.md). Before that fix, the small tests passed 12 rounds at loads of 90 to 370. The cluster tests ran once at such a load: 935 of 971 passed and none failed before half an hour was up. They have not run ten times.
+- CI failed once for [a lock that a child process kept](bugs/dropped-folder-stays-locked.md). Before that fix, the small tests passed 12 rounds at loads of 90 to 370. The cluster tests ran twice under load, not ten times, and neither run ended. The first ran out of time. In the second, two tests of `--run-as` waited for ever, since we had given them a temporary folder that was closed to `nobody`. 935 of 971 and 986 of 990 had passed, and only a check of links had failed. A full run of CI then found [two tests that fail by chance](changed-tests.md#two-tests-that-failed-by-chance-at-963b5dfb).
 - Many new tests of these fixes ran twenty times, but few ran without their fix. Where one did, its bug's file says so. The scenario of the unreached ceiling passes on the old code too.
+- The trials' pulses now also name a sender, under the limit of 8 s. Such a send has once taken 11.7 s on an overloaded machine.
 - The test of a hung device is run only by hand, since it can stall any process on the machine.
 - [The review of changed tests](changed-tests.md) says which remedies are applied. The simulator still forces out no store that has one of two copies, its seed 6 has not been replayed, and CI does not run the known issues' scripts.
 - `checks/test_mail.py::test_a_killed_receive_loses_no_message` failed once at a load of 120, with 3 of 20 messages printed. The attacks have not run on the fixes.
@@ -116,4 +119,5 @@ Models that had not written `e2210dd9` left 168 scripts, and earlier ones 225. T
 - A link that was quick before is found slow after 6.4 s, not 1.6. A busy store whose disk adds 80 ms leads for 7.5 s, not 1.5.
 - Tasks that have been ready for 3 s are no longer passed, so a deep backlog reads less locally.
 - A task that names an imported array of 40 MB, which its module uses too, takes 50 ms of CPU for 6.
+- A sound job that spawns many tasks fails sooner on a tight disk, since its tasks count twice. A store with a backlog acknowledges in steps of up to half a second.
 - While a partition is down, Python's `close()` waits, and a job that has taken over a failed job's temporary outputs cannot end.

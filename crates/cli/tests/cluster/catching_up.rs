@@ -148,7 +148,9 @@ fn a_checkpoint_brings_the_pieces_that_its_receiver_has_damaged() {
     assert!(intact.iter().all(|pieces| pieces.len() == FILE_BYTES / PIECE_BYTES));
     cluster.pause(store);
     // The leader sends it a window of 16 MiB and one entry all the same, which it gets once it wakes.
-    let past_window = saved + 5;
+    // The log that it keeps doubles with each transfer in a row.
+    let transfers: usize = STORES.iter().map(|store| blob_log_received(&cluster, store).len()).sum();
+    let past_window = saved + 5 + ((2 << 20) << transfers.min(6)) / FILE_BYTES as u64;
     (saved..past_window).for_each(|number| put(&cluster, number));
     let all = outrun_the_log(&cluster, past_window);
     for (pieces, rot) in intact.iter().zip([&b"rot"[..], &[0; 4096]]) {
