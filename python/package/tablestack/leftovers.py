@@ -124,6 +124,7 @@ class Surroundings:
         self._expected: dict[bytes, bytes | None] = dict(os.environb)
         self._changed: set[bytes] = set()
         # `os.environ` makes every change through these two.
+        self._put = os.putenv
         os.putenv, os.unsetenv = self._noting(os.putenv), self._noting(os.unsetenv)
         # Whether a task here has set a handler for SIGTERM, even one that it took back before it returned.
         self.has_handled_sigterm = False
@@ -154,10 +155,15 @@ class Surroundings:
         return noted
 
     def name_attempt(self, id: str, attempt: int) -> None:
-        """A tool that a function runs finds these as it would in a program's task."""
+        """A tool that a function runs finds these as it would in a program's task.
+
+        It goes around `_noting`, whose look at the stack would cost an empty task a fifth of its time.
+        """
         own = {b"TABLESTACK_TASK": id.encode().partition(b"\0")[0], b"TABLESTACK_ATTEMPT": b"%d" % attempt}
         self._expected |= own
-        os.environb.update(own)
+        os.environb._data.update(own)  # type: ignore[attr-defined]
+        for name, value in own.items():
+            self._put(name, value)
 
     def are_unchanged(self) -> bool:
         """A module may remember that it has set a variable, so that is never undone."""
