@@ -98,6 +98,25 @@ class Scaled:
     def __mul__(self, n): return LIMITS.most * n
 QUEUE = collections.deque()
 def queued(): return len(QUEUE)
+import array, numpy
+Span = collections.namedtuple("Span", "start parts")
+class Rows(list): pass
+class Tally:
+    def __init__(self, held): self._held, self._count = held, 0
+    def add(self): self._count += 1
+    def __int__(self): return self._count
+class Slotted:
+    __slots__ = "_count", "_unset"
+    def add(self): self._count += 1
+    def __int__(self): return self._count
+HELD_KINDS = collections.deque([[1]], 3), numpy.eye(3).T, numpy.arange(9)[::2], numpy.float32(1), bytearray(2)
+HELD_KINDS += array.array("d", [1]), Span(1, []), Rows([2]), numpy.zeros(2, "M8[s]")
+TALLIES, SLOTTED, DEPTHS, GROWING = [*map(Tally, HELD_KINDS)], Slotted(), numpy.zeros(9000), Tally(numpy.zeros(1))
+SLOTTED._count = 0
+del HELD_KINDS
+def add_to_all(): return [it.add() for it in (*TALLIES, SLOTTED)]
+def tallied(): return [*map(int, TALLIES)], int(SLOTTED), len(QUEUE), DEPTHS.sum(), Scaled() * 2
+def grow(): GROWING._held.resize(len(GROWING._held) + 1)
 """
 IMPORTS = "import abc, collections, dataclasses, enum, functools, typing, lab, tablestack\n"
 # Each case defines `work`, which is called three times, or `run`.
@@ -388,6 +407,24 @@ from lab import LISTS, SPLITTER
 LISTS["a"].append(1)
 def work(): return SPLITTER.split("a b"), lab.split("c d"), LISTS["a"]
 """,
+    "imported_objects_with_private_state": """
+from lab import DEPTHS, LIMITS, QUEUE, SLOTTED, TALLIES
+def work():
+    [it.add() for it in (*TALLIES, SLOTTED)], QUEUE.append(1)
+    DEPTHS[0] += 1
+    LIMITS.most += 1
+    return lab.tallied(), lab.add_to_all(), [*map(int, TALLIES)]
+def run(executor): return [executor.submit(it).result() for it in (lab.add_to_all, work, work, work)]
+""",
+    "imported_arrays_that_the_program_has_changed": """
+from lab import DEPTHS, TALLIES
+DEPTHS[-1], TALLIES[1]._held[0, 1] = 7, 8
+def work(): return DEPTHS[-1], TALLIES[1]._held[0, 1], lab.tallied()[0]
+""",
+    "array_that_a_module_resizes": """
+from lab import GROWING
+def work(): return lab.grow(), len(GROWING._held)
+""",
     "tags_of_yaml": """
 import yaml
 class Run(yaml.YAMLObject): yaml_tag, yaml_loader = "!run", yaml.SafeLoader
@@ -450,8 +487,8 @@ REFUSED = {
     "from lab import HELD\nHELD['m'] = 1\ndef work(): HELD['n'] = 2; return lab.held()": "changed lab.HELD",
     "from lab import HELD\nHELD['m'] = 1\ndef work(): lab.set_held(2); return HELD": "changed lab.HELD",
     "from lab import CONFIG, cutoffs\ndef work(it=CONFIG): CONFIG.cutoff = 2; return cutoffs()": "changed lab.CONFIG",
-    "from lab import QUEUE\ndef work(): QUEUE.append(1); return lab.queued()": "changed lab.QUEUE",
-    "from lab import LIMITS\ndef work(): LIMITS.most = 2; return lab.Scaled() * 2": "changed lab.LIMITS",
+    "from lab import QUEUE\nQUEUE.append(0)\ndef work(): QUEUE.append(1); return lab.queued()": "changed lab.QUEUE",
+    "from lab import LIMITS\nLIMITS.most = 3\ndef work(): LIMITS.most = 2; return lab.Scaled() * 2": "changed lab.LIMITS",
     "class Mine(lab.Worded, word='mine'): pass\ndef work(): return Mine, lab.WORDS": "lab.WORDS would get other",
 }
 
@@ -460,6 +497,15 @@ REFUSED = {
 def test_a_task_fails_rather_than_give_what_a_pool_does_not(python, case):
     run = "with tablestack.Client() as client, client.executor() as job: print(job.submit(work).exception())"
     assert REFUSED[case] in python(f"{case}\n{run}")
+
+
+def test_an_imported_array_that_only_the_script_uses_is_new_in_each_task(python):
+    python(
+        "from lab import DEPTHS\n"
+        "def work(): DEPTHS[0] += 1; return DEPTHS[0]\n"
+        "with tablestack.Client() as client, client.executor() as executor:\n"
+        "    assert [executor.submit(work).result() for _ in range(3)] == [1, 1, 1]\n"
+    )
 
 
 def test_a_spawned_function_has_the_imported_object_that_its_parent_has_changed(python):

@@ -80,10 +80,12 @@ def _state(item: object, has_memo: bool = True) -> int | None:
 
 class Doubles:
     def __init__(self, call: tuple[Any, ...]) -> None:
-        pairs = imported.take_unbound()
-        used = used_by(call, _IMPLIED) if pairs or registries.misfiled else {}
-        registries.require_unused(used)
-        self._pairs = [(name, pair, [*map(_state, pair)]) for name, pair in pairs if id(pair[1]) in used]
+        self._pairs: list[tuple[str, tuple[object, object], list[int | None]]] = []
+        if imported.unbound or registries.misfiled:
+            # Only the ids are kept, since `imported` counts references.
+            used = {*used_by(call, _IMPLIED)}
+            self._pairs = [(name, pair, [*map(_state, pair)]) for name, pair in imported.bind_used(used)]
+            registries.require_unused(used)
 
     def require_unchanged(self) -> None:
         for name, pair, before in self._pairs:

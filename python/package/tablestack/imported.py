@@ -2,6 +2,7 @@
 
 A call brings a copy. The name is bound to the module's object if that had the same contents, and if only the script's globals
 refer to the copy. So no module is changed, and an argument is never the module's object.
+An object that takes `insides` to compare, such as an array, is bound only if the call's code reaches the module's object too.
 """
 
 from __future__ import annotations
@@ -18,6 +19,7 @@ import re
 import sys
 import weakref
 from collections import Counter, OrderedDict, defaultdict
+from collections.abc import Container
 from itertools import chain, compress, repeat
 from pathlib import PurePath
 from types import FunctionType, ModuleType
@@ -28,6 +30,7 @@ from cloudpickle import cloudpickle
 from . import own_code, own_modules
 from .classes import Step
 from .copies import PLAIN
+from .insides import bytes_of, insides_of, is_array, is_number
 from .uses import is_own_class
 
 
@@ -59,10 +62,12 @@ _imported: weakref.WeakKeyDictionary[ModuleType, dict[str, _Outline | None]] = w
 _first: weakref.WeakKeyDictionary[ModuleType, dict[str, _Outline | None]] = weakref.WeakKeyDictionary()
 # An import notes no object with more parts than this, since no call may ever name it.
 _MOST_NOTED = 20_000
+# So many bytes of an array count as one part.
+_BYTES_OF_A_PART = 1024
 # The names that the call being loaded has from modules: the script's globals, the object's home, and the name.
 named: list[tuple[dict[str, Any], str, str]] = []
-# Those of the last call that have stayed copies, each with the copy and the module's object.
-_unbound: list[tuple[str, tuple[object, object]]] = []
+# Those of the last call that have stayed copies, each with the module's object.
+unbound: list[tuple[dict[str, Any], str, str, object]] = []
 _cannot_be_imported: set[str] = set()
 
 
@@ -158,9 +163,16 @@ def _module(name: str) -> ModuleType | None:
         return None
 
 
-def _as_at_first(module: ModuleType, name: str) -> _Outline | None:
+def _to_keep(outline: _Outline | None) -> _Outline | None:
+    """numpy would not resize an array to which this refers."""
+    if outline:
+        outline.parts[1:] = [None if is_array(it) else it for it in outline.parts[1:]]
+    return outline
+
+
+def _as_at_first(module: ModuleType, name: str, is_wide: bool = False) -> _Outline | None:
     if name not in (first := _first.setdefault(module, {})):
-        first[name] = _outline(getattr(module, name, None))
+        first[name] = _to_keep(_outline(getattr(module, name, None), is_wide))
     return first[name]
 
 
@@ -172,8 +184,8 @@ def note_imports(names: list[str]) -> None:
             for name, it in space.items():
                 # Nothing that an object does here may fail the import.
                 with contextlib.suppress(Exception):
-                    if name[:2] != "__" and (type(it) in _CONTAINERS or is_ordinary(type(it))):
-                        noted[name] = _outline(it, _MOST_NOTED)
+                    if name[:2] != "__" and _can_change(type(it)) and not is_array(it):
+                        noted[name] = _to_keep(_outline(it, True, _MOST_NOTED))
 
 
 def _starts(module: ModuleType, name: str) -> list[_Outline]:
@@ -194,8 +206,11 @@ def note(space: dict[str, Any], home: str, name: str) -> None:
     named.append((space, home, name))
 
 
-def _outline(whole: object, most: int = sys.maxsize) -> _Outline | None:
-    """`None` unless it is a tree of plain data and ordinary instances. It takes a level at a time, which is faster."""
+def _outline(whole: object, is_wide: bool, most: int = sys.maxsize) -> _Outline | None:
+    """`None` unless it is a tree of plain data, ordinary instances and, if `is_wide`, what `insides` knows.
+
+    It takes a level at a time, which is faster.
+    """
     found, level = _Outline([], []), [whole]
     seen: set[int] = set()
     while level:
@@ -215,8 +230,16 @@ def _outline(whole: object, most: int = sys.maxsize) -> _Outline | None:
                 below += chain(*items, *map(_VALUES, items)) if kind in _DICTS else chain(*items)
             elif is_ordinary(kind):
                 below += map(vars, items)
-            else:
+            elif not is_wide or (most := most - sum(map(bytes_of, items)) // _BYTES_OF_A_PART) < 0:
                 return None
+            else:
+                for insides in map(insides_of, items):
+                    if insides is None:
+                        return None
+                    found.contents.append(insides[0])
+                    below += insides[1]
+                if is_number(kind):
+                    continue
             if kind is not tuple or not _is_hashable(tuple(items)):
                 found.parts.extend(items)
                 seen.update(map(id, items))
@@ -256,39 +279,51 @@ def _places(holders: list[Any], ids: set[int]) -> list[tuple[Any, object]]:
     return found
 
 
-def _bind(space: dict[str, Any], home: str, name: str, tables: list[Any]) -> bool:
+def _bind(space: dict[str, Any], home: str, name: str, tables: list[Any], is_wide: bool) -> bool:
     """Returns false if more than `space` and `tables` refer to the copy or its parts."""
     module_name, own_name = home.split(":", 1)
     is_bound = space[name] is getattr(sys.modules.get(module_name), own_name, None)
-    if is_bound or (copy := _outline(space[name])) is None:
+    if is_bound or (copy := _outline(space[name], is_wide)) is None:
         return True
     places = _places([space, *tables], {*map(id, copy.parts)})
     if _references_to(copy.parts) != len(places) + len(copy.parts) - 1:
         return False
     if (module := _module(module_name)) is None:
         return True
-    _as_at_first(module, own_name)
+    _as_at_first(module, own_name, is_wide)
     # A task that spawns sends the object as it is by then.
-    states = chain(_starts(module, own_name), map(_outline, [getattr(module, own_name, None)]))
+    states = chain(_starts(module, own_name), map(_outline, [getattr(module, own_name, None)], [is_wide]))
     if own := next((it for it in states if it and it.contents == copy.contents), None):
         owns = dict(zip(map(id, copy.parts), own.parts))
-        for holder, key in places:
-            holder[key] = owns[id(holder[key])]
+        if all(owns[id(holder[key])] is not None for holder, key in places):
+            for holder, key in places:
+                holder[key] = owns[id(holder[key])]
     return True
 
 
-def bind() -> None:
-    """Comes once a call is whole, and its unpicklers have gone. A table may be imported too, so tables come last."""
-    for space, home, name in [it for it in named if not _bind(*it, [])]:
-        _bind(space, home, name, _tables_of(space))
-    for space, home, name in named:
+def _bind_all(names: list[tuple[dict[str, Any], str, str]], is_wide: bool) -> None:
+    """A table may be imported too, so tables come last."""
+    for space, home, name in [it for it in names if not _bind(*it, [], is_wide)]:
+        _bind(space, home, name, _tables_of(space), is_wide)
+    for space, home, name in names:
         module_name, own_name = home.split(":", 1)
         if (module := _module(module_name)) and type(own := vars(module).get(own_name)) is type(space[name]):
             earlier = [part for it in _starts(module, own_name) for part in it.parts[:1]]
             if not any(space[name] is it for it in (own, *earlier)):
-                _unbound.append((f"{module_name}.{own_name}", (space[name], own)))
+                unbound.append((space, home, name, own))
 
 
-def take_unbound() -> list[tuple[str, tuple[object, object]]]:
-    taken, _unbound[:] = [*_unbound], []
-    return taken
+def bind() -> None:
+    """Comes once a call is whole, and its unpicklers have gone."""
+    if named:
+        _bind_all(named, is_wide=False)
+
+
+def bind_used(used: Container[int]) -> list[tuple[str, tuple[object, object]]]:
+    """`used` has the ids of what the call's code reaches. Returns those copies that stay, each with the module's object."""
+    names, unbound[:] = [(space, home, name) for space, home, name, own in unbound if id(own) in used], []
+    try:
+        _bind_all(names, is_wide=True)
+        return [(home.replace(":", "."), (space[name], own)) for space, home, name, own in unbound]
+    finally:
+        unbound.clear()
