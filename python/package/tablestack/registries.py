@@ -16,6 +16,7 @@ from collections.abc import Container, Iterator
 from types import FunctionType, MethodType
 from typing import Any, NamedTuple
 
+from . import own_code
 from .errors import Error
 from .uses import Way, is_own_class, used_by
 
@@ -50,6 +51,15 @@ def _table_at(way: Way) -> Any:
     return found if isinstance(found, _TABLES) else []
 
 
+def _is_installed_with_keywords(hook: object) -> bool:
+    """Other hooks of installed packages are left alone, since their tables are mostly caches."""
+    if type(hook) is not classmethod or type(function := hook.__func__) is not FunctionType:
+        return False
+    space, code = function.__globals__, function.__code__
+    is_installed = own_code.is_unknown(space) and own_code.is_installed(str(space.get("__file__")))
+    return is_installed and code.co_argcount + code.co_kwonlyargcount > 1
+
+
 def _find_tables(kind: type) -> list[Way]:
     methods = "__init_subclass__", *(("__new_member__", "__init__") if issubclass(kind, enum.Enum) else ())
     owners = [(kind, methods), (type(kind), ("__new__", "__init__"))]
@@ -61,7 +71,13 @@ def _find_tables(kind: type) -> list[Way]:
             vars(it)[name] for it in of_modules if it is not kind for name in names if name in vars(it)
         ]:
             roots += *hooks, owner, *kind.__bases__
-    found = [(it, way) for it, way in used_by(roots).values() if way and way[0] != "__main__"]
+    packages = set()
+    for base in kind.__mro__[1:]:
+        if _is_installed_with_keywords(hook := vars(base).get("__init_subclass__")):
+            roots += hook, kind, *kind.__bases__
+            packages.add(base.__module__.partition(".")[0])
+    used = used_by(roots, packages=packages).values()
+    found = [(it, way) for it, way in used if way and way[0] != "__main__"]
     return sorted(way for it, way in found if _table_at(way) is it)
 
 

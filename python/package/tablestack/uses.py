@@ -6,7 +6,7 @@ import dis
 import functools
 import gc
 import sys
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from types import CellType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
@@ -36,8 +36,17 @@ def _names_in(code: CodeType) -> tuple[frozenset[str], frozenset[str]]:
     return own.union(*(it for it, _ in inner)), attributes.union(*(it for _, it in inner))
 
 
-def used_by(roots: Iterable[object], implied: Iterable[str] = ()) -> dict[int, tuple[Any, Way]]:
-    """By `id`. The attributes that are `implied` count as named."""
+def used_by(
+    roots: Iterable[object], implied: Iterable[str] = (), packages: Container[str] = ()
+) -> dict[int, tuple[Any, Way]]:
+    """By `id`. The attributes that are `implied` count as named, and these installed `packages` as the program's own."""
+
+    def enters(space: dict[str, Any]) -> bool:
+        return str(space.get("__name__")).partition(".")[0] in packages or own_code.is_own(space)
+
+    def enters_class(kind: type) -> bool:
+        return str(kind.__module__).partition(".")[0] in packages or is_own_class(kind)
+
     found: dict[int, tuple[Any, Way]] = {}
     names, left = {*implied}, [(it, tuple[str, ...](), 0) for it in roots]
     spaces: list[tuple[Mapping[str, Any], Way]] = []
@@ -49,7 +58,7 @@ def used_by(roots: Iterable[object], implied: Iterable[str] = ()) -> dict[int, t
             if kind is FunctionType:
                 held = *(item.__closure__ or ()), item.__defaults__, item.__kwdefaults__
                 left += [(it, (), 0) for it in held]
-                if own_code.is_own(space := item.__globals__):
+                if enters(space := item.__globals__):
                     own, attributes = _names_in(item.__code__)
                     names |= attributes
                     left += [
@@ -57,16 +66,16 @@ def used_by(roots: Iterable[object], implied: Iterable[str] = ()) -> dict[int, t
                     ]
                     left += [(space[it], (space["__name__"], it), 0) for it in sorted(own & space.keys())]
             elif kind is ModuleType:
-                spaces += [(vars(item), (item.__name__,))] if own_code.is_own(vars(item)) else []
+                spaces += [(vars(item), (item.__name__,))] if enters(vars(item)) else []
             elif issubclass(kind, type):
-                bases = filter(is_own_class, item.__mro__)
+                bases = filter(enters_class, item.__mro__)
                 spaces += [(vars(it), (it.__module__, *it.__qualname__.split("."))) for it in bases]
             elif kind in (dict, list, tuple):
                 if len(item) <= _TABLE_ITEMS and depth < _TABLE_DEPTH:
                     left += [(it, (), depth + 1) for it in (item.values() if kind is dict else item)]
             elif issubclass(kind, _WRAPPERS) or kind.__name__ == "_lru_cache_wrapper":
                 left += [(it, (), 0) for it in gc.get_referents(item)]
-            elif is_own_class(kind):
+            elif enters_class(kind):
                 left.append((kind, (), 0))
                 spaces += [(object.__getattribute__(item, "__dict__"), way)] if kind.__dictoffset__ else []
         if not left:
