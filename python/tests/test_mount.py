@@ -72,6 +72,7 @@ def test_fsspec_takes_a_link_neither_for_an_empty_file_nor_for_an_empty_director
     (folder / "linked/link").symlink_to("real")
     assert files.ls("/linked", detail=False) == ["/linked/link", "/linked/real"]
     assert (files.size("/linked/real/empty"), files.size("/linked/link")) == (0, None)
+    assert files.du("/linked") == 0
     for look, below in (files.cat, ""), (files.find, ""), (files.glob, "/*"), (files.exists, "/empty"):
         with pytest.raises((OSError, tablestack.Error), match="is a symbolic link"):
             look(f"/linked/link{below}")

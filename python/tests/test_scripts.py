@@ -117,6 +117,29 @@ del HELD_KINDS
 def add_to_all(): return [it.add() for it in (*TALLIES, SLOTTED)]
 def tallied(): return [*map(int, TALLIES)], int(SLOTTED), len(QUEUE), DEPTHS.sum(), Scaled() * 2
 def grow(): GROWING._held.resize(len(GROWING._held) + 1)
+import abc, types, weakref
+Fit = collections.namedtuple("Fit", "weights")
+FIT, SPACE = Fit(numpy.ones(2)), types.SimpleNamespace(depths=numpy.zeros(9000))
+fitted = numpy.vectorize(lambda n: n * FIT.weights.sum() + SPACE.depths.sum() + DEPTHS.sum())
+def fit(n): return fitted(n).tolist()
+CODONS, SCORES = collections.defaultdict(lambda: "X"), collections.defaultdict(lambda: collections.defaultdict(float))
+MASKED = {"depths": numpy.ma.array([1, 2], mask=[0, 1])}
+def translate(codon): return CODONS[codon], SCORES[codon]["A"], MASKED["depths"].filled().tolist()
+class Methods:
+    by_group = {}
+    def __init__(self): self._listed = []
+class Interface(abc.ABC): pass
+DECORATED, METHODS, RECORDS, WEAK, BUILT = {}, Methods(), {}, weakref.WeakValueDictionary(), {}
+def register(kind):
+    DECORATED[kind.__name__], RECORDS[kind.__name__] = kind, {"kind": kind, "lock": object()}
+    METHODS._listed.append((1, kind)), Methods.by_group.setdefault("all", []).append(kind)
+    return Interface.register(kind)
+def decorated(): return {name: it().run() for name, it in DECORATED.items()}, METHODS._listed, Methods.by_group
+def are_records_whole(): return all(len(it) == 2 for it in RECORDS.values())
+class Weak:
+    def __init_subclass__(cls, name=None): WEAK[name] = cls
+class Built:
+    def __init_subclass__(cls): BUILT[cls.__name__] = cls()
 """
 IMPORTS = "import abc, collections, dataclasses, enum, functools, typing, lab, tablestack\n"
 # Each case defines `work`, which is called three times, or `run`.
@@ -425,6 +448,37 @@ def work(): return DEPTHS[-1], TALLIES[1]._held[0, 1], lab.tallied()[0]
 from lab import GROWING
 def work(): return lab.grow(), len(GROWING._held)
 """,
+    "imported_arrays_that_a_task_changes_and_puts_back": """
+from lab import DEPTHS, FIT, SPACE
+def work(n):
+    FIT.weights[0] = SPACE.depths[0] = DEPTHS[0] = n
+    try: return getattr(lab, "fit")(2)
+    finally: FIT.weights[0], SPACE.depths[0], DEPTHS[0] = 1, 0, 0
+def run(executor): return [*executor.map(work, [2, 3, 4])]
+""",
+    "imported_array_that_the_program_changes_between_calls": """
+from lab import DEPTHS
+def work(): return DEPTHS[-1]
+def run(executor):
+    if isinstance(executor, tablestack.Job):
+        for DEPTHS[-1] in 0, 5, 0: assert executor.submit(work).result() == DEPTHS[-1]
+""",
+    "imported_defaults_that_reading_fills": """
+from lab import CODONS, MASKED, SCORES
+lab.translate("NNN")
+def work(): return lab.translate("ANN"), CODONS["TNN"], SCORES["TNN"]["C"], len(MASKED)
+""",
+    "registries_that_a_decorator_feeds": """
+@lab.register
+class First:
+    def run(self): return 1
+@lab.register
+class Second(lab.Weak, name="second"):
+    def run(self): return 2
+def work():
+    used = Second, First
+    return lab.decorated(), isinstance(First(), lab.Interface), lab.are_records_whole(), [*lab.WEAK], used
+""",
     "tags_of_yaml": """
 import yaml
 class Run(yaml.YAMLObject): yaml_tag, yaml_loader = "!run", yaml.SafeLoader
@@ -489,6 +543,8 @@ REFUSED = {
     "from lab import CONFIG, cutoffs\ndef work(it=CONFIG): CONFIG.cutoff = 2; return cutoffs()": "changed lab.CONFIG",
     "from lab import QUEUE\nQUEUE.append(0)\ndef work(): QUEUE.append(1); return lab.queued()": "changed lab.QUEUE",
     "from lab import LIMITS\nLIMITS.most = 3\ndef work(): LIMITS.most = 2; return lab.Scaled() * 2": "changed lab.LIMITS",
+    "from lab import CODONS\nCODONS['A']\ndef work(): CODONS['T'] = 'Y'; return lab.translate('T')": "changed lab.CODONS",
+    "class Mine(lab.Built):\n def __init__(self): self.a = 1\ndef work(): return Mine, lab.BUILT": "lab.BUILT would get other",
     "class Mine(lab.Worded, word='mine'): pass\ndef work(): return Mine, lab.WORDS": "lab.WORDS would get other",
 }
 
@@ -499,12 +555,39 @@ def test_a_task_fails_rather_than_give_what_a_pool_does_not(python, case):
     assert REFUSED[case] in python(f"{case}\n{run}")
 
 
-def test_an_imported_array_that_only_the_script_uses_is_new_in_each_task(python):
+def test_a_decorators_registry_has_the_latest_definition_also_in_a_spawned_task(python):
     python(
-        "from lab import DEPTHS\n"
-        "def work(): DEPTHS[0] += 1; return DEPTHS[0]\n"
+        "def child(kind): return lab.DECORATED['Step']().run()\n"
+        "def parent(kind): return child(kind), tablestack.current_task().spawn(child, kind)\n"
         "with tablestack.Client() as client, client.executor() as executor:\n"
-        "    assert [executor.submit(work).result() for _ in range(3)] == [1, 1, 1]\n"
+        "    for n in 1, 2:\n"
+        "        kind = lab.register(type('Step', (), {'run': lambda _, n=n: n}))\n"
+        "        seen, spawned = executor.submit(parent, kind).result()\n"
+        "        assert (seen, executor.future(spawned).result()) == (n, n)\n"
+    )
+
+
+INSTALLED = """
+READERS = {}
+def note(suffix, kind): READERS[suffix] = kind
+class Reader:
+    def __init_subclass__(cls, suffix="txt"): note(suffix, cls)
+class Text(Reader): pass
+"""
+
+
+def test_an_installed_hook_that_names_a_keyword_files_a_class_as_in_the_program(python, tmp_path):
+    (installed := tmp_path / "site-packages").mkdir()
+    (installed / "formats.py").write_text(INSTALLED)
+    python(
+        f"def install(): __import__('sys').path.append({str(installed)!r}); import formats\n"
+        "install(); import formats\n"
+        "class Fastq(formats.Reader, suffix='fq'): pass\n"
+        "class First:\n"
+        "    def __reduce__(self): return install, ()\n"
+        "def look(_, kind): return __import__('formats').READERS\n"
+        "with tablestack.Client() as client, client.executor() as executor:\n"
+        "    assert executor.submit(look, First(), Fastq).result() == formats.READERS\n"
     )
 
 

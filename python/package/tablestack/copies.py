@@ -221,8 +221,8 @@ class Load:
                     abc.ABCMeta.register(kind, virtual)
             elif name not in members:
                 assign(kind, name, item)
-        for filed in extra.get("registries", ()):
-            registries.file(*filed)
+        if not extra.get("is_early"):
+            registries.file(kind, extra.get("registries", ()))
         return kind
 
 

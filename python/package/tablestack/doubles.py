@@ -9,11 +9,12 @@ import functools
 import pickle
 import sys
 import zlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from types import FunctionType, ModuleType
 from typing import Any
 
 from . import imported, randomness, registries
+from .copies import PLAIN
 from .errors import Error
 from .uses import is_own_class, used_by
 
@@ -32,6 +33,23 @@ class _Checksum:
         self.value = zlib.crc32(data.raw() if type(data) is pickle.PickleBuffer else data, self.value)
 
 
+def _assigned(table: defaultdict[Any, Any]) -> dict[Any, Any]:
+    """Without the entries that reading may have made. A factory is called only if it can only give a constant."""
+    make: Any = table.default_factory
+    code = make.__code__ if type(make) is FunctionType else None
+    is_constant = code and not (code.co_names or code.co_freevars or code.co_argcount or code.co_kwonlyargcount)
+    default = make() if is_constant or make in (float, str, bool, bytes) else None
+
+    def is_blank(it: Any) -> bool:
+        if type(it) is defaultdict:
+            return not _assigned(it)
+        if type(it) in (int, list, set, dict, Counter) and not it:
+            return True
+        return type(it) is type(default) and type(it) in PLAIN and it == default
+
+    return {key: it for key, it in table.items() if not is_blank(it)}
+
+
 class _Pickler(pickle.Pickler):
     """Leaves out what changes by mere use: generators, private and cached attributes, and the insides of libraries' objects."""
 
@@ -48,12 +66,10 @@ class _Pickler(pickle.Pickler):
             return list, (), (item.index.to_numpy().copy(), columns)
         if kind.__name__ == "Series" and kind.__module__.startswith("pandas"):
             return list, (), (item.index.to_numpy().copy(), item.to_numpy().copy())
+        if kind.__name__ == "MaskedArray" and kind.__module__.startswith("numpy"):
+            return list, (), (item.data, sys.modules["numpy.ma"].getmaskarray(item))
         if kind is defaultdict:
-            return (
-                list,
-                (),
-                {key: it for key, it in item.items() if type(it) not in (int, list, set, dict) or it},
-            )
+            return list, (), _assigned(item)
         package = kind.__module__.partition(".")[0]
         if package != "numpy" and package not in sys.stdlib_module_names and not is_own_class(kind):
             return int, ()
@@ -81,11 +97,9 @@ def _state(item: object, has_memo: bool = True) -> int | None:
 class Doubles:
     def __init__(self, call: tuple[Any, ...]) -> None:
         self._pairs: list[tuple[str, tuple[object, object], list[int | None]]] = []
-        if imported.unbound or registries.misfiled:
-            # Only the ids are kept, since `imported` counts references.
-            used = {*used_by(call, _IMPLIED)}
-            self._pairs = [(name, pair, [*map(_state, pair)]) for name, pair in imported.bind_used(used)]
-            registries.require_unused(used)
+        if (pairs := imported.take_unbound()) or registries.misfiled:
+            registries.require_unused(used := used_by(call, _IMPLIED))
+            self._pairs = [(name, pair, [*map(_state, pair)]) for name, pair in pairs if id(pair[1]) in used]
 
     def require_unchanged(self) -> None:
         for name, pair, before in self._pairs:

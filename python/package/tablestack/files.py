@@ -178,6 +178,19 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
             details["size"] = None
         return details
 
+    def du(
+        self,
+        path: str,
+        total: bool = True,
+        maxdepth: int | None = None,
+        withdirs: bool = False,
+        **options: Any,
+    ) -> Any:
+        """A link has no size, and counts as empty."""
+        found = super().du(path, False, maxdepth, withdirs, **options)
+        sizes = {name: size or 0 for name, size in found.items()}
+        return sum(sizes.values()) if total else sizes
+
     def _why_special(self, path: str) -> str | None:
         """Why this cannot be read, if it is a link or a pipe that a mount has made."""
         try:

@@ -2,7 +2,6 @@
 
 A call brings a copy. The name is bound to the module's object if that had the same contents, and if only the script's globals
 refer to the copy. So no module is changed, and an argument is never the module's object.
-An object that takes `insides` to compare, such as an array, is bound only if the call's code reaches the module's object too.
 """
 
 from __future__ import annotations
@@ -19,7 +18,6 @@ import re
 import sys
 import weakref
 from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Container
 from itertools import chain, compress, repeat
 from pathlib import PurePath
 from types import FunctionType, ModuleType
@@ -27,10 +25,9 @@ from typing import Any, NamedTuple
 
 from cloudpickle import cloudpickle
 
-from . import own_code, own_modules
+from . import insides, own_code, own_modules
 from .classes import Step
 from .copies import PLAIN
-from .insides import bytes_of, insides_of, is_array, is_number
 from .uses import is_own_class
 
 
@@ -38,6 +35,8 @@ class _Outline(NamedTuple):
     contents: list[object]
     # The object and all within it that can change.
     parts: list[object]
+    # The bytes in its arrays.
+    size: int = 0
 
 
 _DICTS = frozenset({dict, Counter, OrderedDict, defaultdict})
@@ -62,12 +61,12 @@ _imported: weakref.WeakKeyDictionary[ModuleType, dict[str, _Outline | None]] = w
 _first: weakref.WeakKeyDictionary[ModuleType, dict[str, _Outline | None]] = weakref.WeakKeyDictionary()
 # An import notes no object with more parts than this, since no call may ever name it.
 _MOST_NOTED = 20_000
-# So many bytes of an array count as one part.
-_BYTES_OF_A_PART = 1024
+# Nor one with more bytes in arrays. Each task may read so many of a module's arrays as they are by then.
+_MOST_BYTES_NOTED, _MOST_BYTES_REREAD = 64 << 20, 1 << 20
 # The names that the call being loaded has from modules: the script's globals, the object's home, and the name.
 named: list[tuple[dict[str, Any], str, str]] = []
-# Those of the last call that have stayed copies, each with the module's object.
-unbound: list[tuple[dict[str, Any], str, str, object]] = []
+# Those of the last call that have stayed copies, each with the copy and the module's object.
+_unbound: list[tuple[str, tuple[object, object]]] = []
 _cannot_be_imported: set[str] = set()
 
 
@@ -143,7 +142,7 @@ def _can_change(kind: Any) -> bool:
     return (
         kind.__hash__ is None
         or is_ordinary(kind)
-        or bool(getattr(kind, "__slots__", ()))
+        or (bool(getattr(kind, "__slots__", ())) or issubclass(kind, tuple))
         and is_own_class(kind)
     )
 
@@ -166,13 +165,14 @@ def _module(name: str) -> ModuleType | None:
 def _to_keep(outline: _Outline | None) -> _Outline | None:
     """numpy would not resize an array to which this refers."""
     if outline:
-        outline.parts[1:] = [None if is_array(it) else it for it in outline.parts[1:]]
+        outline.parts[1:] = [None if insides.is_array(type(it)) else it for it in outline.parts[1:]]
     return outline
 
 
-def _as_at_first(module: ModuleType, name: str, is_wide: bool = False) -> _Outline | None:
+def _as_at_first(module: ModuleType, name: str, most_bytes: int = 0) -> _Outline | None:
+    """One with more bytes in its arrays than the call's copy is not read."""
     if name not in (first := _first.setdefault(module, {})):
-        first[name] = _to_keep(_outline(getattr(module, name, None), is_wide))
+        first[name] = _to_keep(_outline(getattr(module, name, None), most_bytes=most_bytes))
     return first[name]
 
 
@@ -184,8 +184,8 @@ def note_imports(names: list[str]) -> None:
             for name, it in space.items():
                 # Nothing that an object does here may fail the import.
                 with contextlib.suppress(Exception):
-                    if name[:2] != "__" and _can_change(type(it)) and not is_array(it):
-                        noted[name] = _to_keep(_outline(it, True, _MOST_NOTED))
+                    if name[:2] != "__" and _can_change(type(it)) and not insides.is_array(type(it)):
+                        noted[name] = _to_keep(_outline(it, _MOST_NOTED, _MOST_BYTES_NOTED))
 
 
 def _starts(module: ModuleType, name: str) -> list[_Outline]:
@@ -206,12 +206,12 @@ def note(space: dict[str, Any], home: str, name: str) -> None:
     named.append((space, home, name))
 
 
-def _outline(whole: object, is_wide: bool, most: int = sys.maxsize) -> _Outline | None:
-    """`None` unless it is a tree of plain data, ordinary instances and, if `is_wide`, what `insides` knows.
+def _outline(whole: object, most: int = sys.maxsize, most_bytes: int = sys.maxsize) -> _Outline | None:
+    """`None` unless it is a tree of plain data, ordinary instances and what `insides` knows.
 
     It takes a level at a time, which is faster.
     """
-    found, level = _Outline([], []), [whole]
+    found, level, left = _Outline([], []), [whole], most_bytes
     seen: set[int] = set()
     while level:
         if (most := most - len(level)) < 0:
@@ -230,15 +230,13 @@ def _outline(whole: object, is_wide: bool, most: int = sys.maxsize) -> _Outline 
                 below += chain(*items, *map(_VALUES, items)) if kind in _DICTS else chain(*items)
             elif is_ordinary(kind):
                 below += map(vars, items)
-            elif not is_wide or (most := most - sum(map(bytes_of, items)) // _BYTES_OF_A_PART) < 0:
-                return None
             else:
-                for insides in map(insides_of, items):
-                    if insides is None:
-                        return None
-                    found.contents.append(insides[0])
-                    below += insides[1]
-                if is_number(kind):
+                left -= insides.bytes_of(kind, items)
+                if left < 0 or (inner := insides.insides_of(kind, items)) is None:
+                    return None
+                found.contents.append(inner[0])
+                below += inner[1]
+                if insides.is_number(kind):
                     continue
             if kind is not tuple or not _is_hashable(tuple(items)):
                 found.parts.extend(items)
@@ -246,7 +244,7 @@ def _outline(whole: object, is_wide: bool, most: int = sys.maxsize) -> _Outline 
         if len(seen) < len(found.parts):
             return None
         level = below
-    return found
+    return found._replace(size=most_bytes - left)
 
 
 def _is_hashable(item: object) -> bool:
@@ -279,20 +277,21 @@ def _places(holders: list[Any], ids: set[int]) -> list[tuple[Any, object]]:
     return found
 
 
-def _bind(space: dict[str, Any], home: str, name: str, tables: list[Any], is_wide: bool) -> bool:
+def _bind(space: dict[str, Any], home: str, name: str, tables: list[Any]) -> bool:
     """Returns false if more than `space` and `tables` refer to the copy or its parts."""
     module_name, own_name = home.split(":", 1)
     is_bound = space[name] is getattr(sys.modules.get(module_name), own_name, None)
-    if is_bound or (copy := _outline(space[name], is_wide)) is None:
+    if is_bound or (copy := _outline(space[name])) is None:
         return True
     places = _places([space, *tables], {*map(id, copy.parts)})
     if _references_to(copy.parts) != len(places) + len(copy.parts) - 1:
         return False
     if (module := _module(module_name)) is None:
         return True
-    _as_at_first(module, own_name, is_wide)
+    _as_at_first(module, own_name, copy.size)
     # A task that spawns sends the object as it is by then.
-    states = chain(_starts(module, own_name), map(_outline, [getattr(module, own_name, None)], [is_wide]))
+    now = (_outline(it, most_bytes=_MOST_BYTES_REREAD) for it in [getattr(module, own_name, None)])
+    states = chain(_starts(module, own_name), now)
     if own := next((it for it in states if it and it.contents == copy.contents), None):
         owns = dict(zip(map(id, copy.parts), own.parts))
         if all(owns[id(holder[key])] is not None for holder, key in places):
@@ -301,29 +300,20 @@ def _bind(space: dict[str, Any], home: str, name: str, tables: list[Any], is_wid
     return True
 
 
-def _bind_all(names: list[tuple[dict[str, Any], str, str]], is_wide: bool) -> None:
-    """A table may be imported too, so tables come last."""
-    for space, home, name in [it for it in names if not _bind(*it, [], is_wide)]:
-        _bind(space, home, name, _tables_of(space), is_wide)
-    for space, home, name in names:
+def bind() -> None:
+    """Comes once a call is whole, and its unpicklers have gone. A table may be imported too, so tables come last."""
+    if not named:
+        return
+    for space, home, name in [it for it in named if not _bind(*it, [])]:
+        _bind(space, home, name, _tables_of(space))
+    for space, home, name in named:
         module_name, own_name = home.split(":", 1)
         if (module := _module(module_name)) and type(own := vars(module).get(own_name)) is type(space[name]):
             earlier = [part for it in _starts(module, own_name) for part in it.parts[:1]]
             if not any(space[name] is it for it in (own, *earlier)):
-                unbound.append((space, home, name, own))
+                _unbound.append((f"{module_name}.{own_name}", (space[name], own)))
 
 
-def bind() -> None:
-    """Comes once a call is whole, and its unpicklers have gone."""
-    if named:
-        _bind_all(named, is_wide=False)
-
-
-def bind_used(used: Container[int]) -> list[tuple[str, tuple[object, object]]]:
-    """`used` has the ids of what the call's code reaches. Returns those copies that stay, each with the module's object."""
-    names, unbound[:] = [(space, home, name) for space, home, name, own in unbound if id(own) in used], []
-    try:
-        _bind_all(names, is_wide=True)
-        return [(home.replace(":", "."), (space[name], own)) for space, home, name, own in unbound]
-    finally:
-        unbound.clear()
+def take_unbound() -> list[tuple[str, tuple[object, object]]]:
+    taken, _unbound[:] = [*_unbound], []
+    return taken

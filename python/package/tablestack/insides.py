@@ -1,28 +1,34 @@
-"""What an object holds, for the kinds that `imported` compares beside plain data and ordinary instances."""
+"""What objects hold, for the kinds that `imported` compares beside plain data and ordinary instances."""
 
 from __future__ import annotations
 
 import array
+import operator
 import sys
 import zlib
 from collections import Counter, OrderedDict, defaultdict, deque
-from types import BuiltinFunctionType, MemberDescriptorType
+from itertools import chain, repeat
+from types import BuiltinFunctionType, MemberDescriptorType, SimpleNamespace
 from typing import Any
 
 from .uses import is_own_class
 
-_BASES = tuple, list, dict, Counter, OrderedDict, defaultdict, deque, object
+_BASES = tuple, list, dict, Counter, OrderedDict, defaultdict, deque, SimpleNamespace
+_MOST_CHECKSUMS = 1024
+
+# The memory of the large arrays of the call being loaded, by `id`, each with its constant's id.
+brought: dict[int, tuple[Any, bytes]] = {}
+# By a constant's id, so that only the first task to bring an array reads it all.
+_checksums: dict[bytes, int] = {}
 
 
-def is_array(item: object) -> bool:
-    return type(item) is getattr(sys.modules.get("numpy"), "ndarray", None)
+def note_array(constant: bytes, memory: memoryview) -> memoryview:
+    brought[id(memory.obj)] = memory.obj, constant
+    return memory
 
 
-def bytes_of(item: Any) -> int:
-    """How many `insides_of` would read."""
-    if is_array(item):
-        return int(item.nbytes)
-    return memoryview(item).nbytes if type(item) in (bytearray, array.array) else 0
+def is_array(kind: type) -> bool:
+    return kind is getattr(sys.modules.get("numpy"), "ndarray", None)
 
 
 def is_number(kind: type) -> bool:
@@ -31,37 +37,65 @@ def is_number(kind: type) -> bool:
     return kind.__module__ == "numpy" and issubclass(kind, (numpy.number, numpy.bool_))
 
 
+def bytes_of(kind: type, items: list[Any]) -> int:
+    """How many `insides_of` would read."""
+    if kind in (bytearray, array.array):
+        return sum(memoryview(it).nbytes for it in items)
+    return sum(it.nbytes for it in items) if is_array(kind) else 0
+
+
+def _checksum(item: Any) -> int:
+    owner = item
+    while is_array(type(owner)):
+        owner = owner.base
+    memory, constant = brought.get(id(owner.obj if type(owner) is memoryview else owner), (None, b""))
+    if not constant or len(memory) != item.nbytes or not item.flags.forc:
+        return zlib.crc32(item.ravel("A").view("u1"))
+    if constant not in _checksums:
+        if len(_checksums) >= _MOST_CHECKSUMS:
+            _checksums.clear()
+        _checksums[constant] = zlib.crc32(memory)
+    return _checksums[constant]
+
+
 def _is_own(kind: type) -> bool:
     """A compiled class may bear the name of an own module."""
     return is_own_class(kind) and type(vars(kind).get("__new__")) is not BuiltinFunctionType
 
 
-def insides_of(item: Any) -> tuple[object, list[object]] | None:
-    """A description, and the objects to which it refers. `None` means that it may hold more than can be seen."""
-    kind = type(item)
+def _slot_of(item: object, slot: Any) -> tuple[object, ...]:
+    try:
+        return (slot.__get__(item),)
+    except AttributeError:
+        return ()
+
+
+def insides_of(kind: Any, items: list[Any]) -> tuple[list[Any], list[object]] | None:
+    """A description of these instances, and the objects to which they refer. `None` if they may hold more than can be seen."""
     if kind in (bytearray, array.array):
-        return (getattr(item, "typecode", ""), len(item), zlib.crc32(item)), []
-    if is_array(item) or is_number(kind):
-        if item.dtype.hasobject or not item.itemsize:
+        return [(getattr(it, "typecode", ""), len(it), zlib.crc32(it)) for it in items], []
+    if is_number(kind):
+        return [(it.dtype, it.tobytes()) for it in items], []
+    if is_array(kind):
+        if any(it.dtype.hasobject or not it.itemsize for it in items):
             return None
-        return (item.dtype, item.shape, item.flags.fnc, zlib.crc32(item.ravel("A").view("u1"))), []
+        return [(it.dtype, it.shape, it.flags.fnc, _checksum(it)) for it in items], []
     # Classes such as `ABC` and `Generic` have no state.
     others = [it for it in kind.__mro__ if not _is_own(it) and it.__basicsize__ > object.__basicsize__]
-    if not all(it in _BASES for it in others) or not (others or _is_own(kind)):
+    if not all(it in _BASES for it in others) or not (others or _is_own(kind)) or hasattr(kind, "__del__"):
         return None
-    if hasattr(kind, "__del__"):
-        return None
-    base: Any = others[0] if others else object
-    held = [*base.__iter__(item)] if others else []
-    held += base.values(item) if issubclass(base, dict) else []
-    described: list[object] = [len(held), item.maxlen if base is deque else None]
+    described: list[Any] = []
+    held: list[object] = []
+    if others and (base := others[0]) is not SimpleNamespace:
+        described += map(base.__len__, items)
+        described += map(operator.attrgetter("maxlen"), items) if base is deque else ()
+        held += chain.from_iterable(map(base.__iter__, items))
+        held += chain.from_iterable(map(base.values, items)) if issubclass(base, dict) else ()
     for owner in filter(_is_own, kind.__mro__):
-        for name, slot in vars(owner).items():
+        for slot in vars(owner).values():
             if type(slot) is MemberDescriptorType:
-                try:
-                    held.append(slot.__get__(item))
-                except AttributeError:
-                    described.append(name)
+                described += map(len, values := [*map(_slot_of, items, repeat(slot))])
+                held += chain.from_iterable(values)
     if kind.__dictoffset__:
-        held.append(object.__getattribute__(item, "__dict__"))
+        held += map(object.__getattribute__, items, repeat("__dict__"))
     return described, held

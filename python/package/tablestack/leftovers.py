@@ -157,13 +157,13 @@ class Surroundings:
     def name_attempt(self, id: str, attempt: int) -> None:
         """A tool that a function runs finds these as it would in a program's task.
 
-        It goes around `_noting`, whose look at the stack would cost an empty task a fifth of its time.
+        It goes around `_noting`, whose look at the stack would add a quarter to an empty task's work.
         """
-        own = {b"TABLESTACK_TASK": id.encode().partition(b"\0")[0], b"TABLESTACK_ATTEMPT": b"%d" % attempt}
-        self._expected |= own
-        os.environb._data.update(own)  # type: ignore[attr-defined]
-        for name, value in own.items():
-            self._put(name, value)
+        own = (b"TABLESTACK_TASK", id.encode().partition(b"\0")[0]), (b"TABLESTACK_ATTEMPT", b"%d" % attempt)
+        for name, value in own:
+            if self._expected.get(name) != value:
+                self._put(name, value)
+                self._expected[name] = os.environb._data[name] = value  # type: ignore[attr-defined]
 
     def are_unchanged(self) -> bool:
         """A module may remember that it has set a variable, so that is never undone."""

@@ -3,12 +3,18 @@
 A module's hook runs on the copy of a class without its keywords and methods, and `__set_name__` and an enum's constructor do
 not run at all. So the copy brings a digest of each table that those name, and its own entries there. If the hook files the
 copy as the program's table does not, that is undone, and the entries take its place. If they cannot, a task that uses the table fails.
+A decorator does not run either, so the entries that `registered` finds travel too.
 """
 
 from __future__ import annotations
 
+import abc
+import contextlib
 import dataclasses
 import enum
+import functools
+import importlib
+import operator
 import sys
 import weakref
 import zlib
@@ -16,19 +22,12 @@ from collections.abc import Container, Iterator
 from types import FunctionType, MethodType
 from typing import Any, NamedTuple
 
-from . import own_code
+from . import own_code, registered
 from .errors import Error
+from .registered import LISTED, MAPS, MEMBER, MOST_ENTRIES, SETS, TABLES, Entry
 from .uses import Way, is_own_class, used_by
 
-_TABLES = dict, list, set
-# In place of a key, for an item of a list and of a set.
-_LISTED, _MEMBER = Ellipsis, NotImplemented
 _DEPTH = 3
-# A larger table holds data.
-_MOST_ENTRIES = 4096
-
-# The keys that lead to a value in a table, and the value.
-Entry = tuple[tuple[Any, ...], Any]
 
 
 class Filing(NamedTuple):
@@ -40,15 +39,15 @@ class Filing(NamedTuple):
 # For each class, its tables. With them go its filing, and their sizes at the time.
 _tables: weakref.WeakKeyDictionary[type, list[Way]] = weakref.WeakKeyDictionary()
 _filings: weakref.WeakKeyDictionary[type, tuple[list[int], Filing]] = weakref.WeakKeyDictionary()
+# For each class, the tables and abstract classes that hold it otherwise. A copy brings these.
+_holders: weakref.WeakKeyDictionary[type, list[Way]] = weakref.WeakKeyDictionary()
+_cannot_be_imported: set[str] = set()
 # The tables of this process that are wrong, each with a class that it has wrongly.
 misfiled: dict[Way, str] = {}
 
 
 def _table_at(way: Way) -> Any:
-    found: Any = sys.modules.get(way[0])
-    for name in way[1:]:
-        found = getattr(found, "__dict__", {}).get(name)
-    return found if isinstance(found, _TABLES) else []
+    return found if isinstance(found := registered.at(way), TABLES) else []
 
 
 def _is_installed_with_keywords(hook: object) -> bool:
@@ -82,14 +81,14 @@ def _find_tables(kind: type) -> list[Way]:
 
 
 def _entries(table: Any, depth: int = _DEPTH) -> Iterator[Entry]:
-    if len(table) > _MOST_ENTRIES:
+    if len(table) > MOST_ENTRIES:
         return
-    if not isinstance(table, dict):
-        yield from (((_LISTED if isinstance(table, list) else _MEMBER,), it) for it in [*table])
+    if not isinstance(table, MAPS):
+        yield from (((LISTED if isinstance(table, list) else MEMBER,), it) for it in [*table])
         return
     for key, value in [*table.items()]:
         yield (key,), value
-        if depth and isinstance(value, _TABLES):
+        if depth and isinstance(value, TABLES):
             yield from (((key, *keys), it) for keys, it in _entries(value, depth - 1))
 
 
@@ -137,28 +136,42 @@ def _can_travel(item: Any, kind: type) -> bool:
     if isinstance(item, tuple):
         return all(_can_travel(it, kind) for it in item)
     is_plain = type(item) in (int, float, str, bytes, bool) or any(
-        item is it for it in (None, _LISTED, _MEMBER)
+        item is it for it in (None, LISTED, MEMBER)
     )
     is_known = isinstance(item, (type, enum.Enum)) and getattr(item, "__module__", "") != "__main__"
     return is_plain or is_known or _is_part(item, kind)
 
 
+def _needs_its_constructor(item: object, kind: type) -> bool:
+    """A hook that makes such an instance of the copy makes it without. A dataclass gets its own only after the hook."""
+    has_own = type(item) is kind and "__init__" in vars(kind) and not isinstance(item, enum.Enum)
+    return has_own and bool(getattr(item, "__dict__", None)) and not dataclasses.is_dataclass(kind)
+
+
 def filing_of(kind: type) -> Filing | None:
     if (ways := _tables.get(kind)) is None:
         ways = _tables[kind] = _find_tables(kind)
-    if not ways:
+    if (holders := _holders.get(kind)) is None:
+        holders = _holders[kind] = registered.ways_to(kind)
+    if not ways and not holders:
         return None
-    sizes = [len(_table_at(way)) for way in ways]
+    sizes = [len(_table_at(way)) for way in (*ways, *holders)]
     if (known := _filings.get(kind)) and known[0] == sizes:
         return known[1]
     filing = Filing([], [])
     for way in ways:
-        if len(table := _table_at(way)) < _MOST_ENTRIES // 2:
-            digests = (*map(_digest, entries := [*_entries(table)]),)
-            own = [it for it in entries if _mentions(it, kind) and not isinstance(it[1], _TABLES)]
+        if len(table := _table_at(way)) < MOST_ENTRIES // 2:
+            entries = [*_entries(table)]
+            digests = tuple(_digest(it) for it in entries if not _needs_its_constructor(it[1], kind))
+            own = [it for it in entries if _mentions(it, kind) and not isinstance(it[1], TABLES)]
             sent = [it for it in own if _can_travel(it, kind)]
             filing.digests.append((way, digests, len(sent) == len(own) if own else None))
             filing.entries.append((way, digests, sent))
+    for way in holders:
+        table = _table_at(way)
+        if not any(_table_at(it) is table for it in ways):
+            sent = [it for it in registered.entries_for(table, kind) if _can_travel(it, kind)]
+            filing.entries.append((way, (*map(_digest, _entries(table)),), sent))
     _filings[kind] = sizes, filing
     return filing
 
@@ -176,7 +189,7 @@ class Tables:
         for way, wanted, has_entries in digests:
             entries = [*_entries(table := _table_at(way))]
             copies = [
-                (it, it.copy()) for it in (table, *(it for _, it in entries)) if isinstance(it, _TABLES)
+                (it, it.copy()) for it in (table, *(it for _, it in entries)) if isinstance(it, TABLES)
             ]
             self._tables.append((way, {*wanted, *map(_digest, entries)}, has_entries, copies))
 
@@ -200,24 +213,57 @@ def require_unused(used: Container[int]) -> None:
             )
 
 
-def file(way: Way, digests: tuple[int, ...], entries: list[Entry]) -> None:
+def file(kind: type, filed: list[tuple[Way, tuple[int, ...], list[Entry]]]) -> None:
+    """Comes when the copy is whole. A call that does not use a module runs without it."""
+    _holders[kind] = [way for way, _, _ in filed]
+    for way, digests, entries in filed:
+        if way[0] not in sys.modules and way[0] not in _cannot_be_imported:
+            try:
+                importlib.import_module(way[0])
+            except (Exception, SystemExit):
+                _cannot_be_imported.add(way[0])
+        if isinstance(holder := registered.at(way), abc.ABCMeta):
+            abc.ABCMeta.register(holder, kind)
+        elif isinstance(holder, TABLES):
+            _file(holder, digests, entries)
+
+
+def _has_same_classes(one: Any, other: Any) -> bool:
+    """A digest has only their names, which a class that is defined again shares."""
+    if type(one) is tuple and type(other) is tuple:
+        return all(map(_has_same_classes, one, other))
+    return one is other or not isinstance(one, type)
+
+
+def _file(table: Any, digests: tuple[int, ...], entries: list[Entry]) -> None:
     """Adds those that the table lacks. Classes are loaded in any order, so it also restores that of their definitions."""
-    present = {*map(_digest, _entries(table := _table_at(way)))}
+    present: dict[int, list[Entry]] = {}
+    for entry in _entries(table):
+        present.setdefault(_digest(entry), []).append(entry)
     for keys, value in entries:
         # Each task brings the class's attributes anew.
-        is_renewed = keys[-1] not in (_LISTED, _MEMBER) and _is_own_attribute(value)
-        if _digest((keys, value)) in present and not is_renewed:
+        is_renewed = keys[-1] not in (LISTED, MEMBER) and _is_own_attribute(value)
+        alike = present.get(_digest((keys, value)), ())
+        if any(_has_same_classes((keys, value), it) for it in alike) and not is_renewed:
             continue
         holder = table
         for key, next in zip(keys, keys[1:]):
-            holder = holder.setdefault(key, [] if next is _LISTED else set() if next is _MEMBER else {})
-        if isinstance(holder, dict):
+            holder = holder.setdefault(key, [] if next is LISTED else set() if next is MEMBER else {})
+        if isinstance(holder, MAPS):
             holder[keys[-1]] = value
         else:
             (holder.append if isinstance(holder, list) else holder.add)(value)
     places = {digest: place for place, digest in enumerate(digests)}
-    top = [] if isinstance(table, set) else [*_entries(table, 0)]
-    order = [places.get(_digest(it), -1) for it in top]
-    if entries and -1 not in order and len({*order}) == len(order) and order != sorted(order):
+    for path in {keys[:depth] for keys, _ in entries for depth in range(len(keys))}:
+        # A digest tells apart only some kinds of key, so an entry that seemed present may lie under another.
+        with contextlib.suppress(KeyError):
+            _sort(functools.reduce(operator.getitem, path, table), path, places)
+
+
+def _sort(table: Any, path: tuple[Any, ...], places: dict[int, int]) -> None:
+    """`path` leads to it from the outermost table."""
+    top = [] if isinstance(table, SETS) else [*_entries(table, 0)]
+    order = [places.get(_digest(((*path, *keys), it)), -1) for keys, it in top]
+    if -1 not in order and len({*order}) == len(order) and order != sorted(order):
         top = [top[it] for it in sorted(range(len(top)), key=order.__getitem__)]
         _refill(table, [it for _, it in top] if isinstance(table, list) else {key: it for (key,), it in top})

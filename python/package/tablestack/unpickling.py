@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from types import CodeType, FunctionType
 from typing import TYPE_CHECKING, Any
 
-from . import _native, buffers, copies, imported, randomness
+from . import _native, buffers, copies, imported, insides, randomness
 from .errors import Error
 
 # Stored pickles look these up in this module.
@@ -51,6 +51,8 @@ def load_call(
     id: str,
 ) -> Loaded:
     """It empties `values`, which are those of `call.used`."""
+    if call.arrays:
+        arrays = map(insides.note_array, call.arrays, arrays)
     try:
         if not values and copies.MARK not in function and copies.MARK not in arguments:
             loaded = _load_call(call, function, arguments, arrays, values, id, None)
@@ -61,6 +63,7 @@ def load_call(
         return loaded
     finally:
         imported.named.clear()
+        insides.brought.clear()
 
 
 def _load_call(
