@@ -136,6 +136,9 @@ def register(kind):
     return Interface.register(kind)
 def decorated(): return {name: it().run() for name, it in DECORATED.items()}, METHODS._listed, Methods.by_group
 def are_records_whole(): return all(len(it) == 2 for it in RECORDS.values())
+from datetime import datetime, timedelta, timezone
+from decimal import Decimal
+STEP, NOON, ONES = [Decimal("0.1")], [datetime(2020, 1, 1, 12, tzinfo=timezone.utc)], {1}
 class Weak:
     def __init_subclass__(cls, name=None): WEAK[name] = cls
 class Built:
@@ -479,6 +482,26 @@ def work():
     used = Second, First
     return lab.decorated(), isinstance(First(), lab.Interface), lab.are_records_whole(), [*lab.WEAK], used
 """,
+    "imported_object_whose_module_comes_late": """
+from lab import SETTINGS
+def work():
+    SETTINGS["cutoff"] += 1
+    import lab
+    return lab.cutoffs()
+""",
+    "imported_object_whose_module_comes_by_a_computed_name": """
+from lab import SETTINGS
+def work():
+    SETTINGS["cutoff"] += 1
+    return __import__("l" + "ab").cutoffs()
+""",
+    "imported_objects_that_are_changed_to_equal_ones": """
+from lab import LISTS, NOON, ONES, STEP
+STEP[0], LISTS.default_factory = STEP[0] * lab.Decimal("1.00"), None
+NOON[0] = NOON[0].astimezone(lab.timezone(lab.timedelta(hours=2)))
+ONES.clear(), ONES.add(1.0)
+def work(): return repr((STEP, NOON[0].hour, ONES, LISTS.default_factory)), lab.build
+""",
     "tags_of_yaml": """
 import yaml
 class Run(yaml.YAMLObject): yaml_tag, yaml_loader = "!run", yaml.SafeLoader
@@ -553,6 +576,37 @@ REFUSED = {
 def test_a_task_fails_rather_than_give_what_a_pool_does_not(python, case):
     run = "with tablestack.Client() as client, client.executor() as job: print(job.submit(work).exception())"
     assert REFUSED[case] in python(f"{case}\n{run}")
+
+
+def test_a_module_is_imported_only_if_the_call_may_use_it(python, tmp_path):
+    (tmp_path / "settings.py").write_text("USUAL, KINDS = {'a': 1, 'b': 1}, []")
+    (tmp_path / "late.py").write_text(
+        "def usual():\n import settings\n return settings.USUAL, len(settings.KINDS)"
+    )
+    python(
+        "import sys, late\n"
+        "from settings import KINDS, USUAL\n"
+        "class Mine: pass\n"
+        "KINDS.append(Mine)\n"
+        "def work(more, look=lab.cutoffs):\n"
+        "    USUAL.update(more)\n"
+        "    return Mine and USUAL['a'] * USUAL['b'], 'settings' in sys.modules, look()\n"
+        "with tablestack.Client() as client, client.executor() as executor:\n"
+        "    found = [it[:2] for it in executor.map(work, [{'a': 5}, {'b': 7}, {}])]\n"
+        "    assert found == [(5, False), (7, False), (1, False)], found\n"
+        "    assert executor.submit(work, {'a': 2}, late.usual).result()[2] == ({'a': 2, 'b': 1}, 1)\n"
+    )
+
+
+def test_a_batch_of_joblibs_fails_like_its_function(python):
+    python(
+        "import joblib, pytest, tablestack.joblib\n"
+        "from lab import HELD\n"
+        "HELD['m'] = 1\n"
+        "def work(n): HELD['n'] = n; return lab.held()\n"
+        "with joblib.parallel_config('tablestack'), pytest.raises(tablestack.Error, match='changed lab.HELD'):\n"
+        "    joblib.Parallel(2)(map(joblib.delayed(work), [1, 2]))\n"
+    )
 
 
 def test_a_decorators_registry_has_the_latest_definition_also_in_a_spawned_task(python):

@@ -32,7 +32,10 @@ def test(it):
     it.up()
     (it.folder / "script.py").write_text(SCRIPT)
     answer = subprocess.check_output([sys.executable, "script.py"], cwd=it.folder, text=True, timeout=60)
-    return answer.strip() in ("Text", "failed"), f"the task gave {answer.strip()}, where the program gives Text"
+    return answer.strip() in (
+        "Text",
+        "failed",
+    ), f"the task gave {answer.strip()}, where the program gives Text"
 
 
 lab.main(test)

@@ -37,7 +37,9 @@ def _assigned(table: defaultdict[Any, Any]) -> dict[Any, Any]:
     """Without the entries that reading may have made. A factory is called only if it can only give a constant."""
     make: Any = table.default_factory
     code = make.__code__ if type(make) is FunctionType else None
-    is_constant = code and not (code.co_names or code.co_freevars or code.co_argcount or code.co_kwonlyargcount)
+    is_constant = code and not (
+        code.co_names or code.co_freevars or code.co_argcount or code.co_kwonlyargcount
+    )
     default = make() if is_constant or make in (float, str, bool, bytes) else None
 
     def is_blank(it: Any) -> bool:

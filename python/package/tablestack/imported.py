@@ -2,6 +2,7 @@
 
 A call brings a copy. The name is bound to the module's object if that had the same contents, and if only the script's globals
 refer to the copy. So no module is changed, and an argument is never the module's object.
+If nothing may import the module, the copy stays, as the only one.
 """
 
 from __future__ import annotations
@@ -12,12 +13,12 @@ import dataclasses
 import datetime
 import decimal
 import enum
-import importlib
 import operator
 import re
 import sys
 import weakref
 from collections import Counter, OrderedDict, defaultdict
+from collections.abc import Callable
 from itertools import chain, compress, repeat
 from pathlib import PurePath
 from types import FunctionType, ModuleType
@@ -25,7 +26,7 @@ from typing import Any, NamedTuple
 
 from cloudpickle import cloudpickle
 
-from . import insides, own_code, own_modules
+from . import insides, needed, own_code, own_modules
 from .classes import Step
 from .copies import PLAIN
 from .uses import is_own_class
@@ -51,6 +52,13 @@ _LEAVES = PLAIN | {
     datetime.timedelta,
     decimal.Decimal,
 }
+# Equal values of these can differ all the same.
+_EXACTLY: dict[type, Callable[[Any], object]] = {
+    float: float.hex,
+    complex: repr,
+    decimal.Decimal: str,
+    datetime.datetime: lambda it: (it, it.utcoffset(), it.tzname()),
+}
 _VALUES = operator.methodcaller("values")
 # What `_spaces` has found, and when.
 _modules: tuple[object, list[dict[str, Any]]] = None, []
@@ -67,7 +75,6 @@ _MOST_BYTES_NOTED, _MOST_BYTES_REREAD = 64 << 20, 1 << 20
 named: list[tuple[dict[str, Any], str, str]] = []
 # Those of the last call that have stayed copies, each with the copy and the module's object.
 _unbound: list[tuple[str, tuple[object, object]]] = []
-_cannot_be_imported: set[str] = set()
 
 
 def is_importable(space: dict[str, Any]) -> bool:
@@ -153,15 +160,6 @@ def homes_of(items: dict[str, object]) -> list[tuple[tuple[str, str], str]]:
     return [(home, name) for name in changeable if (home := _home_of(items[name]))]
 
 
-def _module(name: str) -> ModuleType | None:
-    """A call that needs only the copy runs without the module."""
-    try:
-        return sys.modules.get(name) if name in _cannot_be_imported else importlib.import_module(name)
-    except (Exception, SystemExit):
-        _cannot_be_imported.add(name)
-        return None
-
-
 def _to_keep(outline: _Outline | None) -> _Outline | None:
     """numpy would not resize an array to which this refers."""
     if outline:
@@ -195,7 +193,7 @@ def _starts(module: ModuleType, name: str) -> list[_Outline]:
 def sentinel(_: None, home: str, copy: object) -> object:
     """One to which a task has given attributes is an object like any other."""
     module_name, name = home.split(":", 1)
-    module = _module(module_name)
+    module = needed.imported_anyway(module_name)
     if module is None or type(found := getattr(module, name, None)) is not type(copy):
         return copy
     _as_at_first(module, name)
@@ -221,12 +219,13 @@ def _outline(whole: object, most: int = sys.maxsize, most_bytes: int = sys.maxsi
         for kind in dict.fromkeys(kinds):
             items: list[Any] = [*compress(level, map(operator.is_, kinds, repeat(kind)))]
             if kind in _LEAVES or issubclass(kind, (type, FunctionType, enum.Enum, PurePath, frozenset)):
-                found.contents.append([*map(float.hex, items)] if kind is float else items)
+                found.contents.append([*map(_EXACTLY[kind], items)] if kind in _EXACTLY else items)
                 continue
             if kind is set:
-                found.contents.append([*map(frozenset, items)])
+                found.contents.append([(frozenset(it), {*map(type, it)}) for it in items])
             elif kind in _CONTAINERS or kind is tuple:
                 found.contents.append([*map(len, items)])
+                found.contents.append([*map(_factory_of, items)] if kind is defaultdict else None)
                 below += chain(*items, *map(_VALUES, items)) if kind in _DICTS else chain(*items)
             elif is_ordinary(kind):
                 below += map(vars, items)
@@ -245,6 +244,12 @@ def _outline(whole: object, most: int = sys.maxsize, most_bytes: int = sys.maxsi
             return None
         level = below
     return found._replace(size=most_bytes - left)
+
+
+def _factory_of(table: defaultdict[Any, Any]) -> object:
+    """A lambda travels as a copy."""
+    make = table.default_factory
+    return make if isinstance(make, type) else getattr(make, "__code__", type(make))
 
 
 def _is_hashable(item: object) -> bool:
@@ -280,14 +285,13 @@ def _places(holders: list[Any], ids: set[int]) -> list[tuple[Any, object]]:
 def _bind(space: dict[str, Any], home: str, name: str, tables: list[Any]) -> bool:
     """Returns false if more than `space` and `tables` refer to the copy or its parts."""
     module_name, own_name = home.split(":", 1)
-    is_bound = space[name] is getattr(sys.modules.get(module_name), own_name, None)
-    if is_bound or (copy := _outline(space[name])) is None:
+    if (module := needed.module(module_name)) is None:
+        return True
+    if space[name] is getattr(module, own_name, None) or (copy := _outline(space[name])) is None:
         return True
     places = _places([space, *tables], {*map(id, copy.parts)})
     if _references_to(copy.parts) != len(places) + len(copy.parts) - 1:
         return False
-    if (module := _module(module_name)) is None:
-        return True
     _as_at_first(module, own_name, copy.size)
     # A task that spawns sends the object as it is by then.
     now = (_outline(it, most_bytes=_MOST_BYTES_REREAD) for it in [getattr(module, own_name, None)])
@@ -308,7 +312,9 @@ def bind() -> None:
         _bind(space, home, name, _tables_of(space))
     for space, home, name in named:
         module_name, own_name = home.split(":", 1)
-        if (module := _module(module_name)) and type(own := vars(module).get(own_name)) is type(space[name]):
+        if (module := sys.modules.get(module_name)) and type(own := vars(module).get(own_name)) is type(
+            space[name]
+        ):
             earlier = [part for it in _starts(module, own_name) for part in it.parts[:1]]
             if not any(space[name] is it for it in (own, *earlier)):
                 _unbound.append((f"{module_name}.{own_name}", (space[name], own)))

@@ -47,10 +47,10 @@ Source = tuple[str | None, bytes, list[str] | None]
 Listing = list[tuple[str, bool]]
 
 
-def _imports(code: CodeType, package: str | None) -> Iterator[str]:
+def imports(code: CodeType, package: str | None) -> Iterator[str]:
     """The names of all the modules that this code may import, also inside its functions."""
     loaded: list[Any] = [0, None]
-    for step in dis.get_instructions(code):
+    for step in dis.get_instructions(code) if dis.opmap["IMPORT_NAME"] in code.co_code[::2] else ():
         if step.opname == "IMPORT_NAME" and isinstance(level := loaded[0], int):
             above = package.rsplit(".", level - 1)[0] if level and package else ""
             yield (name := f"{above}.{step.argval}".strip("."))
@@ -59,7 +59,7 @@ def _imports(code: CodeType, package: str | None) -> Iterator[str]:
             loaded = [loaded[1], step.argval]
     for constant in code.co_consts:
         if isinstance(constant, CodeType):
-            yield from _imports(constant, package)
+            yield from imports(constant, package)
 
 
 def _globals_of(module: object) -> dict[str, Any]:
@@ -123,7 +123,7 @@ class Packer:
                 names += [*sys.modules.copy(), *_imports_of_script()]
             if type(code := getattr(function, "__code__", None)) is CodeType and code not in self._scanned:
                 self._scanned.add(code)
-                names += _imports(code, None)
+                names += imports(code, None)
             if self._add(names) or has_changed:
                 pickled = pickle.dumps(self._sources, 5) + pickle.dumps(self._listings, 5)
                 self._bundle = zlib.compress(pickled, 1) if self._sources else b""
@@ -159,10 +159,10 @@ class Packer:
                 folders = spec.submodule_search_locations
                 self._sources[name] = spec.origin, text, None if folders is None else list(folders)
                 self._specs[name], has_added = _spec_of(name), True
-                names += (imports := list(_imports_of_source(text, spec.parent)))
+                names += (its_own := list(imports_of_source(text, spec.parent)))
                 if (listing := _listing(self._sources[name][2])) is not None:
                     self._listings[name] = listing
-                if "pkgutil" in imports:
+                if "pkgutil" in its_own:
                     # It may import whatever its package holds.
                     names += [f"{spec.parent}.{it}" for it, _ in self._listings.get(spec.parent or "", ())]
         return has_added
@@ -194,12 +194,12 @@ def _read(file: str) -> bytes | None:
 def _imports_of_script() -> list[str]:
     main = sys.modules.get("__main__")
     text = _read(getattr(main, "__file__", None) or "")
-    return list(_imports_of_source(text or b"", getattr(main, "__package__", None)))
+    return list(imports_of_source(text or b"", getattr(main, "__package__", None)))
 
 
-def _imports_of_source(text: bytes, package: str | None) -> Iterable[str]:
+def imports_of_source(text: bytes, package: str | None) -> Iterable[str]:
     try:
-        return _imports(compile(text, "", "exec", dont_inherit=True), package)
+        return imports(compile(text, "", "exec", dont_inherit=True), package)
     except (SyntaxError, ValueError):
         return ()
 

@@ -13,7 +13,6 @@ import contextlib
 import dataclasses
 import enum
 import functools
-import importlib
 import operator
 import sys
 import weakref
@@ -22,7 +21,7 @@ from collections.abc import Container, Iterator
 from types import FunctionType, MethodType
 from typing import Any, NamedTuple
 
-from . import own_code, registered
+from . import needed, own_code, registered
 from .errors import Error
 from .registered import LISTED, MAPS, MEMBER, MOST_ENTRIES, SETS, TABLES, Entry
 from .uses import Way, is_own_class, used_by
@@ -41,7 +40,8 @@ _tables: weakref.WeakKeyDictionary[type, list[Way]] = weakref.WeakKeyDictionary(
 _filings: weakref.WeakKeyDictionary[type, tuple[list[int], Filing]] = weakref.WeakKeyDictionary()
 # For each class, the tables and abstract classes that hold it otherwise. A copy brings these.
 _holders: weakref.WeakKeyDictionary[type, list[Way]] = weakref.WeakKeyDictionary()
-_cannot_be_imported: set[str] = set()
+# What the call being loaded has for modules that were not imported when its classes were.
+waiting: list[tuple[type, Way, tuple[int, ...], list[Entry]]] = []
 # The tables of this process that are wrong, each with a class that it has wrongly.
 misfiled: dict[Way, str] = {}
 
@@ -188,9 +188,7 @@ class Tables:
         self._tables = []
         for way, wanted, has_entries in digests:
             entries = [*_entries(table := _table_at(way))]
-            copies = [
-                (it, it.copy()) for it in (table, *(it for _, it in entries)) if isinstance(it, TABLES)
-            ]
+            copies = [(it, it.copy()) for it in (table, *(it for _, it in entries)) if isinstance(it, TABLES)]
             self._tables.append((way, {*wanted, *map(_digest, entries)}, has_entries, copies))
 
     def undo_misfiling(self, kind: type) -> None:
@@ -214,18 +212,27 @@ def require_unused(used: Container[int]) -> None:
 
 
 def file(kind: type, filed: list[tuple[Way, tuple[int, ...], list[Entry]]]) -> None:
-    """Comes when the copy is whole. A call that does not use a module runs without it."""
+    """Comes when the copy is whole."""
     _holders[kind] = [way for way, _, _ in filed]
     for way, digests, entries in filed:
-        if way[0] not in sys.modules and way[0] not in _cannot_be_imported:
-            try:
-                importlib.import_module(way[0])
-            except (Exception, SystemExit):
-                _cannot_be_imported.add(way[0])
-        if isinstance(holder := registered.at(way), abc.ABCMeta):
-            abc.ABCMeta.register(holder, kind)
-        elif isinstance(holder, TABLES):
-            _file(holder, digests, entries)
+        if way[0] in sys.modules:
+            _file_at(kind, way, digests, entries)
+        elif needed.codes is not None:
+            waiting.append((kind, way, digests, entries))
+
+
+def file_waiting() -> None:
+    """Comes once the call is whole."""
+    for kind, way, digests, entries in waiting:
+        if needed.module(way[0]):
+            _file_at(kind, way, digests, entries)
+
+
+def _file_at(kind: type, way: Way, digests: tuple[int, ...], entries: list[Entry]) -> None:
+    if isinstance(holder := registered.at(way), abc.ABCMeta):
+        abc.ABCMeta.register(holder, kind)
+    elif isinstance(holder, TABLES):
+        _file(holder, digests, entries)
 
 
 def _has_same_classes(one: Any, other: Any) -> bool:

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from types import CodeType, FunctionType
 from typing import TYPE_CHECKING, Any
 
-from . import _native, buffers, copies, imported, insides, randomness
+from . import _native, buffers, copies, imported, insides, needed, randomness, registries
 from .errors import Error
 
 # Stored pickles look these up in this module.
@@ -53,17 +53,21 @@ def load_call(
     """It empties `values`, which are those of `call.used`."""
     if call.arrays:
         arrays = map(insides.note_array, call.arrays, arrays)
+    needed.codes = []
     try:
         if not values and copies.MARK not in function and copies.MARK not in arguments:
             loaded = _load_call(call, function, arguments, arrays, values, id, None)
         else:
             with copies.Load(is_value=False) as load:
                 loaded = _load_call(call, function, arguments, arrays, values, id, load)
+        registries.file_waiting()
         imported.bind()
         return loaded
     finally:
         imported.named.clear()
         insides.brought.clear()
+        registries.waiting.clear()
+        needed.codes = None
 
 
 def _load_call(
@@ -108,7 +112,10 @@ def _load_code(pickled: bytes) -> Any:
 
 
 def _code(pickled: bytes) -> Any:
-    return _load_code(pickled)
+    code = _load_code(pickled)
+    if (codes := needed.codes) is not None:
+        codes.append(code)
+    return code
 
 
 def _part_of_function(place: int) -> Any:

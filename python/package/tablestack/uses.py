@@ -75,6 +75,8 @@ def used_by(
                     left += [(it, (), depth + 1) for it in (item.values() if kind is dict else item)]
             elif issubclass(kind, _WRAPPERS) or kind.__name__ == "_lru_cache_wrapper":
                 left += [(it, (), 0) for it in gc.get_referents(item)]
+            elif kind.__name__ == "BatchedCalls" and kind.__module__ == "joblib.parallel":
+                left += [(it, (), 0) for call in item.items for it in call]
             elif enters_class(kind):
                 left.append((kind, (), 0))
                 spaces += [(object.__getattribute__(item, "__dict__"), way)] if kind.__dictoffset__ else []
