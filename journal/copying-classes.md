@@ -33,7 +33,7 @@ These stay two objects:
 
 - one that the program has changed, or a large one that an earlier task changed before any call named it;
 - one that the call also holds as an argument or a default, or deeper than in a list or dict among the script's globals;
-- one that is no tree of plain data and ordinary instances, and one of an installed package.
+- one that is no tree of plain data, ordinary instances and [arrays or the like](bugs/imported-array-stays-two.md), and one of an installed package.
 
 ### When they stay two
 
@@ -56,7 +56,7 @@ The reach goes by the names in the code, so `getattr` with a computed name escap
 | Send whole registries | They hold the module's own objects, and classes that cannot be pickled |
 | **Send the class's own entries, and a digest of the others** | Chosen, in `registries.py`. The hook still runs. Only what it files differently is replaced, and what cannot be fails the tasks whose code reaches that table |
 
-It finds the dicts, lists and sets that the hooks of the user's own modules name, up to 2,047 entries. It misses an installed package's registry, and one in a closure. Instances among the values are not compared, except dataclasses.
+It finds the dicts, lists and sets that the hooks of the user's own modules name, up to 2,047 entries. [A decorator's entries](bugs/decorated-class-is-in-no-registry.md) are searched for. It misses most registries of installed packages, and one in a closure. Instances among the values are not compared, except dataclasses.
 A class that the call does not refer to does not travel, so it is in no registry of the task. The classes of `ctypes` and SQLAlchemy fail to load, with an error.
 
 ## Cost

@@ -17,7 +17,6 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `repointed-link-gives-later-bytes` | If a link on a shared disk is pointed at a later job's folder, an earlier job's reader gets the later bytes. A reader of a folder of links to its own job's outputs got the old bytes. Each was seen once. |
 | `lineage-misses-a-middle-link` | A read through two links is no descendant of the middle one's URL, and `--downstream` of an S3 folder that a task took as an input names no reader. Each was seen once. |
 | `reuse-misses-maps-on-tmpfs` | `--reuse` keeps the readers of a shared file on tmpfs that was changed through a map, since its times stay. |
-| `installed-hook-lacks-keywords` | In a task, an installed package's hook sees a script's class without its keywords, and [a registry there or in a closure](copying-classes.md) can file it wrongly. |
 | `two-stores-pass-for-two-hosts` | Two stores on one machine, under different names, count as two hosts for a partition's replicas. From reading. |
 | `recovery-renames-read-directories` | An unsafe recovery moved 4 of 12 directories to `/lost+found-*`, though tasks had only read them. Seen twice. |
 | `lost-blocks-show-late` | For about 8 s after a wiped store returns, `blocks.lost` calls its lost volumes sound. |
@@ -93,9 +92,8 @@ All come from reading.
 ## Seen once by testers, with no script
 
 - `--from` refuses a command that only has the word `coproc`, as `grep -v coproc f`. `srun -h` fails its job. `sbatch -J s3: -o %x//b/x` makes a local folder.
-- A Slurm job can be `COMPLETED` though a waiting step was killed.
 - A scenario of the mount hung beside Python tasks, also in format 13. The cause was not found.
-- A function whose interpreter crashes fails instead of running again, though what it had looked at has changed. fsspec's `du` raises `TypeError` on a folder with a link.
+- A function whose interpreter crashes fails instead of running again, though what it had looked at has changed.
 - Functions that write one dataset by `to_parquet(partition_cols=...)` can run up to three times.
 - An `srun` of several ranks keeps its standard input in `TMPDIR`.
 - While a job waits for mail to a partition that is down, `job show` gives no reason. `partition_load.ready` leaves out tasks that wait for another worker.

@@ -23,6 +23,8 @@ Each waiter is still a process of this binary, whose relocated data take 4.4 MB 
 - A step that cannot start leaves a mark, by which the runner fails a job whose script exits with 0. The cost is that `srun missing || fallback` fails its job too.
 - `sbatch --export=NONE` is not passed on to `srun`.
 
+**A waiting step that is killed.** A tester saw its job end as `COMPLETED`. That shows if the script kills the `srun` and then uses a bare `wait`, or ends without waiting. Slurm too goes by the script's exit code, so it is no bug. 150 waiters that overran `--mem` gave `OUT_OF_MEMORY`, and a waiter outlived the job's `--signal` and ran.
+
 **Variables.** The runner began with all of the worker's variables, so one that the submitter had unset came back. It now begins with none.
 It had also guessed which counts of threads were the worker's defaults, by their values. It now sets them itself, and lists them, so that `srun` can give each rank its own.
 

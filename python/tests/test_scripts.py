@@ -139,6 +139,8 @@ def are_records_whole(): return all(len(it) == 2 for it in RECORDS.values())
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 STEP, NOON, ONES = [Decimal("0.1")], [datetime(2020, 1, 1, 12, tzinfo=timezone.utc)], {1}
+@functools.singledispatch
+def show(it): return "plain"
 class Weak:
     def __init_subclass__(cls, name=None): WEAK[name] = cls
 class Built:
@@ -434,8 +436,10 @@ LISTS["a"].append(1)
 def work(): return SPLITTER.split("a b"), lab.split("c d"), LISTS["a"]
 """,
     "imported_objects_with_private_state": """
-from lab import DEPTHS, LIMITS, QUEUE, SLOTTED, TALLIES
+from lab import CODONS, DEPTHS, LIMITS, QUEUE, SLOTTED, TALLIES
 def work():
+    CODONS["ATG"] = "M"
+    assert lab.translate("ATG")[0] == "M"
     [it.add() for it in (*TALLIES, SLOTTED)], QUEUE.append(1)
     DEPTHS[0] += 1
     LIMITS.most += 1
@@ -478,8 +482,10 @@ class First:
 @lab.register
 class Second(lab.Weak, name="second"):
     def run(self): return 2
+@lab.show.register
+def _(it: First): return "first", it.run()
 def work():
-    used = Second, First
+    used = Second, First, lab.show(First())
     return lab.decorated(), isinstance(First(), lab.Interface), lab.are_records_whole(), [*lab.WEAK], used
 """,
     "imported_object_whose_module_comes_late": """

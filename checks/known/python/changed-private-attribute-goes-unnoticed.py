@@ -6,9 +6,9 @@ import sys
 import lab
 
 HELPERS = """
-from collections import deque
+import random
 class Counts:
-    def __init__(self): self._items = deque()
+    def __init__(self): self._items, self._random = [], random.Random(1)
     def add(self, it): self._items.append(it)
     def __len__(self): return len(self._items)
 COUNTS = Counts()

@@ -9,7 +9,10 @@ import sys
 import weakref
 from collections.abc import Iterator
 from itertools import repeat
+from types import FunctionType, MappingProxyType
 from typing import Any
+
+import cloudpickle
 
 from . import own_code
 from .uses import Way, is_own_class
@@ -25,7 +28,7 @@ MOST_ENTRIES = 4096
 # The keys that lead to a value in a table, and the value.
 Entry = tuple[tuple[Any, ...], Any]
 
-# How many modules there were at the last search, and the ways to their tables and abstract classes.
+# How many modules there were at the last search, and the ways to their tables, abstract classes and dispatchers.
 _found: tuple[int, list[Way]] = 0, []
 
 
@@ -36,6 +39,12 @@ def at(way: Way) -> Any:
     return found
 
 
+def is_dispatcher(item: object) -> bool:
+    """Whether `functools.singledispatch` has made it."""
+    own = vars(item) if type(item) is FunctionType else {}
+    return type(own.get("registry")) is MappingProxyType and "register" in own
+
+
 def _ways_in(space: Any, way: Way) -> Iterator[Way]:
     """A module's globals, and the attributes of its classes and of their instances."""
     for name, it in [*space.items()]:
@@ -43,7 +52,7 @@ def _ways_in(space: Any, way: Way) -> Iterator[Way]:
             continue
         kind = type(it)
         is_defined_here = issubclass(kind, type) and (it.__module__,) == way
-        if issubclass(kind, TABLES) or is_defined_here and issubclass(kind, abc.ABCMeta):
+        if issubclass(kind, TABLES) or is_dispatcher(it) or is_defined_here and issubclass(kind, abc.ABCMeta):
             yield *way, name
         if is_defined_here:
             yield from _ways_in(vars(it), (*way, name))
@@ -85,13 +94,16 @@ def entries_for(table: Any, kind: type) -> Iterator[Entry]:
 
 
 def ways_to(kind: type) -> list[Way]:
-    """To the tables that have the class, and to the abstract classes with which it is registered."""
+    """To the tables that have the class, and to the abstract classes and dispatchers with which it is registered."""
     found: dict[int, Way] = {}
     for way in _all_ways():
         # Nothing that an object does here may fail the call.
         with contextlib.suppress(Exception):
             if issubclass(type(holder := at(way)), abc.ABCMeta):
                 is_held = _has([it() for it in sys.modules["_abc"]._get_dump(holder)[0]], kind)
+            elif is_dispatcher(holder):
+                # A function that cannot be pickled must not fail the calls that never use it.
+                is_held = kind in holder.registry and bool(cloudpickle.dumps(holder.registry[kind]))
             else:
                 is_held = issubclass(type(holder), TABLES) and any(entries_for(holder, kind))
             if is_held:

@@ -38,7 +38,7 @@ class Filing(NamedTuple):
 # For each class, its tables. With them go its filing, and their sizes at the time.
 _tables: weakref.WeakKeyDictionary[type, list[Way]] = weakref.WeakKeyDictionary()
 _filings: weakref.WeakKeyDictionary[type, tuple[list[int], Filing]] = weakref.WeakKeyDictionary()
-# For each class, the tables and abstract classes that hold it otherwise. A copy brings these.
+# For each class, the tables and the like that hold it otherwise. A copy brings these.
 _holders: weakref.WeakKeyDictionary[type, list[Way]] = weakref.WeakKeyDictionary()
 # What the call being loaded has for modules that were not imported when its classes were.
 waiting: list[tuple[type, Way, tuple[int, ...], list[Entry]]] = []
@@ -169,7 +169,9 @@ def filing_of(kind: type) -> Filing | None:
             filing.entries.append((way, digests, sent))
     for way in holders:
         table = _table_at(way)
-        if not any(_table_at(it) is table for it in ways):
+        if registered.is_dispatcher(holder := registered.at(way)) and kind in holder.registry:
+            filing.entries.append((way, (), [((kind,), holder.registry[kind])]))
+        elif not any(_table_at(it) is table for it in ways):
             sent = [it for it in registered.entries_for(table, kind) if _can_travel(it, kind)]
             filing.entries.append((way, (*map(_digest, _entries(table)),), sent))
     _filings[kind] = sizes, filing
@@ -231,6 +233,9 @@ def file_waiting() -> None:
 def _file_at(kind: type, way: Way, digests: tuple[int, ...], entries: list[Entry]) -> None:
     if isinstance(holder := registered.at(way), abc.ABCMeta):
         abc.ABCMeta.register(holder, kind)
+    elif registered.is_dispatcher(holder):
+        for _, function in entries:
+            holder.register(kind, function)
     elif isinstance(holder, TABLES):
         _file(holder, digests, entries)
 
