@@ -6,7 +6,7 @@
 use super::overlay::{self, Overlay};
 use crate::cache::Cached;
 use crate::litter::{empty_folder, remove_folder};
-use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
+use rustix::fs::{IFlags, Timespec, Timestamps, UTIME_NOW, futimens, ioctl_getflags, ioctl_setflags};
 use rustix::io::Errno;
 use std::fs::{self, DirBuilder, File};
 use std::io;
@@ -20,6 +20,9 @@ const LONGEST_HOME_BYTES: usize = 56;
 /// What comes before the number in the names of the working folder and of `TMPDIR`.
 const PREFIXES: [&str; 2] = ["", "t"];
 const OVERLAY_PREFIX: &str = "o";
+
+/// Seconds and nanoseconds.
+pub type DiskTime = (i64, i64);
 
 pub struct Folders {
     /// Holds both folders while it is mounted. It must be dropped before `home`.
@@ -41,7 +44,7 @@ pub struct Folders {
 pub struct Private {
     pub path: PathBuf,
     /// `systemd-tmpfiles` deletes old files in `/tmp`, but spares all that lies under a locked folder.
-    _lock: File,
+    lock: File,
 }
 
 impl Private {
@@ -53,7 +56,14 @@ impl Private {
         // ext4 then puts the folders within it into groups of inodes that are little used. Without a journal it passes over
         // each inode of the group that was freed in the last minute, for every new file. Other file systems refuse the flag.
         let _ = ioctl_getflags(&lock).and_then(|flags| ioctl_setflags(&lock, flags | IFlags::TOPDIR));
-        Ok(Private { path, _lock: lock })
+        Ok(Private { path, lock })
+    }
+
+    /// The time that its disk would give a change now. That of a file server may differ from this machine's.
+    pub fn disk_time(&self) -> Option<DiskTime> {
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        futimens(&self.lock, &Timestamps { last_access: now, last_modification: now }).ok()?;
+        self.lock.metadata().ok().map(|found| (found.ctime(), found.ctime_nsec()))
     }
 }
 

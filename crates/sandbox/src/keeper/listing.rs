@@ -8,11 +8,14 @@ use walkdir::WalkDir;
 pub struct Listing {
     top: PathBuf,
     rest: walkdir::IntoIter,
+    /// The folders that it has entered so far.
+    pub folders: Vec<PathBuf>,
 }
 
 impl Listing {
     pub fn of(top: PathBuf) -> Listing {
-        Listing { rest: WalkDir::new(&top).min_depth(1).follow_links(true).into_iter(), top }
+        let rest = WalkDir::new(&top).min_depth(1).follow_links(true).into_iter();
+        Listing { rest, folders: vec![top.clone()], top }
     }
 
     /// `output` is the folder's name, for errors.
@@ -34,6 +37,7 @@ impl Listing {
             let name = entry.path().strip_prefix(top).ok().and_then(Path::to_str);
             let name = name.ok_or_else(|| flaw(entry.path(), "its name is not UTF-8"))?;
             bytes += name.len() + size_of::<usize>();
+            self.folders.extend(entry.file_type().is_dir().then(|| entry.path().into()));
             page.push(if entry.file_type().is_dir() { format!("{name}/") } else { name.into() });
         }
         Ok(page)

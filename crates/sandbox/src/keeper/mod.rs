@@ -26,7 +26,7 @@ use crate::talk::{self, Request};
 use crate::{Confinement, Settings, files};
 use bytes::Bytes;
 use confine::{Covers, Forbidden};
-use folder::Folders;
+use folder::{DiskTime, Folders};
 use inputs::Inputs;
 use listing::Listing;
 use measures::Measures;
@@ -175,6 +175,8 @@ struct Keeper {
     watch: Watch,
     measures: Measures,
     listing: Option<Listing>,
+    /// When the last program ended.
+    ended_at: Option<DiskTime>,
     /// A resident program has none.
     sentinel: Option<Sentinel>,
     free_at_opening: u64,
@@ -199,6 +201,7 @@ impl Keeper {
             watch,
             measures: Measures::default(),
             listing: None,
+            ended_at: None,
             sentinel: None,
             free_at_opening: 0,
         })
@@ -248,6 +251,7 @@ impl Keeper {
         }
         self.inputs.before_program();
         let ended = self.watch.run(command, input, &self.folders, line);
+        self.ended_at = self.folders.home.disk_time();
         let room = Room { before: self.free_at_opening, after: self.free_bytes() };
         let is_trusted = self.inputs.after_program().and(self.require_sound_disk());
         line.answer(ended.and_then(|ended| is_trusted.map(|()| (ended, room))))
@@ -313,9 +317,13 @@ impl Keeper {
                 let hint = if found.is_dir() { "; to save a folder, end its name in /" } else { "" };
                 Err(SandboxError::Failed(format!("the output {name:?} is not a regular file{hint}")))
             }
-            Err(error) if error.kind() == io::ErrorKind::NotFound && self.folders.working().exists() => Err(
-                SandboxError::Failed(format!("the program exited with code 0, but left no output {name:?}")),
-            ),
+            Err(error) if error.kind() == io::ErrorKind::NotFound && self.folders.working().exists() => {
+                let path = self.folders.working().join(name);
+                self.require_as_left(name, path.ancestors().find(|it| it.exists()))?;
+                Err(SandboxError::Failed(format!(
+                    "the program exited with code 0, but left no output {name:?}"
+                )))
+            }
             Err(error) => Err(cannot(format_args!("read the output {name:?}"))(error)),
         }
     }
@@ -325,12 +333,45 @@ impl Keeper {
             self.output(folder)?;
             self.listing = Some(Listing::of(self.folders.working().join(folder)));
         }
-        let page = self.listing.as_mut().map_or(Ok(Vec::new()), |listing| listing.next_page(folder))?;
+        let page = self.listing.as_mut().map_or(Ok(Vec::new()), |listing| listing.next_page(folder));
+        if !page.as_ref().is_ok_and(|page| !page.is_empty()) {
+            self.require_as_left(
+                folder,
+                self.listing.iter().flat_map(|it| &it.folders).map(PathBuf::as_path),
+            )?;
+        }
+        let page = page?;
         // An overlay that has lost a layer lists its folders as empty.
         if page.is_empty() {
             self.inputs.after_program()?;
         }
         Ok(page)
+    }
+
+    /// Fails if a name has come or gone in one of these folders since the program ended, as when the scratch folder is
+    /// cleaned. Those to which a link leads elsewhere are not the program's.
+    fn require_as_left<'a>(
+        &self,
+        output: &str,
+        folders: impl IntoIterator<Item = &'a Path>,
+    ) -> Result<(), SandboxError> {
+        let Some(ended_at) = self.ended_at else { return Ok(()) };
+        let is_own = |folder: &Path| {
+            let real_paths = folder.canonicalize().ok().zip(self.folders.working().canonicalize().ok());
+            real_paths.is_none_or(|(folder, working)| folder.starts_with(working))
+        };
+        // A time beyond the present is from before the clock was set back.
+        let is_later =
+            |at: DiskTime| at > ended_at && self.folders.home.disk_time().is_none_or(|now| at <= now);
+        let has_changed = |folder: &Path| {
+            folder.metadata().ok().is_none_or(|it| is_later((it.ctime(), it.ctime_nsec()))) && is_own(folder)
+        };
+        match folders.into_iter().any(has_changed) {
+            true => Err(cannot(format_args!("read the output {output:?}"))(
+                "its folder changed after the program ended",
+            )),
+            false => Ok(()),
+        }
     }
 
     fn size(&mut self, name: &str, room: u64) -> Result<(u64, Option<Bytes>), SandboxError> {

@@ -3,11 +3,13 @@
 use super::{error, query, script};
 use crate::driving::Background;
 use crate::harness::{Cluster, eventually, report_untested};
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use serde_json::{Value, json};
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
+use std::time::UNIX_EPOCH;
 
 /// It exits with 127 where there is no `sleep`.
 const NEEDS_TOOL: &str = "sleep 0.1";
@@ -173,5 +175,42 @@ fn a_program_whose_scratch_folder_goes_while_it_runs_is_not_blamed() {
         fs::write(go, "").unwrap();
         cluster.run(&["job", "wait", "job"]).ok();
         assert_eq!(cluster.run(&["fs", "get", "/out", "-"]).ok().text(), "result\n");
+    }
+}
+
+#[test]
+fn outputs_that_a_cleaning_takes_after_the_programs_end_are_made_again() {
+    let (folder, files) = (json!({"d/": "/d"}), json!({"d/a": "/d/a", "d/sub/b": "/d/sub/b"}));
+    for (cleaned, outputs) in [("d/a", &folder), ("d/sub/b", &folder), ("d/a", &files)] {
+        let cluster = Cluster::start(&["--workers=0"]);
+        let broken = start_broken(&cluster, &[], &[]);
+        let (began, go) = (cluster.path("began"), cluster.path("go"));
+        let text = format!(
+            "mkdir -p d/sub; echo a > d/a; echo b > d/sub/b; pwd > note; mv note {began}; \
+             until [ -e {go} ]; do sleep 0.01; done"
+        );
+        cluster.with_job("submit", "job", [script("t", &text, json!({"outputs": outputs}))]).ok();
+        eventually("the program has begun", || fs::read_to_string(&began).is_ok_and(|it| it.ends_with('\n')));
+        let working = PathBuf::from(fs::read_to_string(&began).unwrap().trim());
+        let _sound = cluster.start_worker(&["--name=sound"]);
+        let active = || query(&cluster, "select count(*) as active from workers where state = 'active'");
+        eventually("the sound worker has come", || active() == json!([{"active": 2}]));
+
+        // The keeper dates its own folder when the program has ended.
+        let home = fs::File::open(working.parent().unwrap()).unwrap();
+        let time = |folder: &fs::File| folder.metadata().unwrap().modified().unwrap();
+        home.set_modified(UNIX_EPOCH).unwrap();
+        broken.pause();
+        fs::write(go, "").unwrap();
+        eventually("the program has ended", || time(&home) > UNIX_EPOCH);
+        let probe =
+            || fs::write(working.join("probe"), "1").and_then(|()| fs::File::open(working.join("probe")));
+        eventually("the disk's clock has ticked", || time(&probe().unwrap()) > time(&home));
+        fs::remove_file(working.join(cleaned)).unwrap();
+        broken.signal(Signal::CONT);
+        cluster.run(&["job", "wait", "job"]).ok();
+        for (path, text) in [("/d/a", "a\n"), ("/d/sub/b", "b\n")] {
+            assert_eq!(cluster.run(&["fs", "get", path, "-"]).ok().text(), text);
+        }
     }
 }
