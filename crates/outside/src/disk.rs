@@ -11,16 +11,17 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryFutureExt, stream};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rustix::fs::{AtFlags, CWD, FsWord, Mode, OFlags, StatxFlags, fstatfs, linkat, statx};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, fstatfs, linkat, statx};
 use rustix::io::Errno;
+use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use tablestack_protocol::Time;
 use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::outside::{Place, Url};
@@ -36,12 +37,21 @@ const TICK: Duration = Duration::from_millis(20);
 const COARSE_TICK: Duration = Duration::from_secs(2);
 /// Linux has long since written a page back that has been dirty for this long.
 const DIRTY_FOR: Duration = Duration::from_secs(3600);
+/// A file server's clock may be so far behind.
+const SERVER_LAG: Duration = Duration::from_secs(3600);
+/// How many versions are remembered. One that is forgotten is waited for again.
+const SIGHTS: usize = 16 << 10;
+const TMPFS: u32 = 0x0102_1994;
+/// NFS, two kinds of SMB, and FUSE.
+const FILE_SERVERS: [u32; 4] = [0x6969, 0xff53_4d42, 0xfe53_4d42, 0x6573_5546];
 
 pub struct Disk {
     prefixes: Vec<PathBuf>,
     mount_points: MountPoints,
-    /// The device that was last found to be no tmpfs.
-    other_device: AtomicU64,
+    /// The device whose type of file system was last asked for, and that type.
+    last_device: Mutex<Option<(u64, u32)>>,
+    /// When file servers' recent versions were first seen.
+    sights: Mutex<HashMap<(u64, String), Instant>>,
 }
 
 impl Disk {
@@ -50,7 +60,8 @@ impl Disk {
         let mut prefixes = Vec::from_iter(on_disk.map(|url| PathBuf::from(path_of(url))));
         // Each comes before those that it holds.
         prefixes.sort();
-        Disk { mount_points: MountPoints::new(&prefixes), prefixes, other_device: AtomicU64::new(0) }
+        let (last_device, sights) = Default::default();
+        Disk { mount_points: MountPoints::new(&prefixes), prefixes, last_device, sights }
     }
 
     pub fn holds(&self, real: &Path) -> bool {
@@ -146,19 +157,31 @@ impl Disk {
         let real = real.and_then(|real| self.name_of(&url, &real)).filter(|real| *real != url);
         let micros = metadata.mtime().saturating_mul(1_000_000).saturating_add(metadata.mtime_nsec() / 1000);
         let time = Time(micros.max(0) as u64);
-        let hides_changes = self.is_tmpfs(opened, metadata);
-        Ok(Object { url, real, hides_changes, size: metadata.size(), version: version(metadata), time })
+        let (kind, version) = (self.kind_of(opened, metadata), version(metadata));
+        let is_doubtful = FILE_SERVERS.contains(&kind) && age(metadata) < SERVER_LAG;
+        let known_since = is_doubtful.then(|| self.first_sight(metadata.dev(), &version));
+        // There a write through a map may leave a file's times as they are.
+        let hides_changes = kind == TMPFS;
+        Ok(Object { url, real, hides_changes, known_since, size: metadata.size(), version, time })
     }
 
-    /// There a write through a map may leave a file's times as they are. To ask a file server takes a round trip.
-    fn is_tmpfs(&self, file: &File, metadata: &Metadata) -> bool {
-        const TMPFS_MAGIC: FsWord = 0x0102_1994;
-        if self.other_device.load(SeqCst) == metadata.dev() {
-            return false;
+    /// The type of its file system. To ask a file server takes a round trip, and a tmpfs answers at once.
+    fn kind_of(&self, file: &File, metadata: &Metadata) -> u32 {
+        let last = *lock(&self.last_device);
+        if let Some((_, kind)) = last.filter(|&(device, kind)| device == metadata.dev() && kind != TMPFS) {
+            return kind;
         }
-        let is_tmpfs = fstatfs(file).is_ok_and(|it| it.f_type == TMPFS_MAGIC);
-        self.other_device.store(if is_tmpfs { 0 } else { metadata.dev() }, SeqCst);
-        is_tmpfs
+        let kind = fstatfs(file).map_or(0, |it| it.f_type as u32);
+        *lock(&self.last_device) = Some((metadata.dev(), kind));
+        kind
+    }
+
+    fn first_sight(&self, device: u64, version: &str) -> Instant {
+        let mut sights = lock(&self.sights);
+        if sights.len() >= SIGHTS {
+            sights.clear();
+        }
+        *sights.entry((device, version.into())).or_insert_with(Instant::now)
     }
 
     pub fn locate(&self, folder: &Url) -> Result<Location> {
@@ -223,7 +246,7 @@ impl Disk {
                 |(_, metadata): &(File, Metadata)| metadata.is_file() && version(metadata) == object.version;
             let (reached, metadata) = self.look(&object.url)?.filter(is_same).ok_or_else(changed)?;
             let file = File::open(handle(&reached)).map_err(|error| explain(&object.url, error))?;
-            settle(&file, &metadata);
+            settle(&file, &metadata, object.known_since);
             Ok(Arc::new((file, object)))
         };
         let blocks = |opened: Arc<(File, Object)>| {
@@ -298,14 +321,23 @@ impl Disk {
 
 /// Sees to it that any later change to the file changes its version. Otherwise the bytes that are read now could stand for
 /// later ones, in the cache of inputs and in a seal.
-fn settle(file: &File, metadata: &Metadata) {
-    let changed_at = Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
-    let age = SystemTime::now().duration_since(UNIX_EPOCH + changed_at).unwrap_or_default();
+fn settle(file: &File, metadata: &Metadata, known_since: Option<Instant>) {
+    let age = known_since.map_or_else(|| age(metadata), |since| since.elapsed());
     std::thread::sleep(if metadata.ctime_nsec() == 0 { COARSE_TICK } else { TICK }.saturating_sub(age));
     // A write through a map changes the times only if its page is clean. Not every disk syncs a file that is only read.
     if age < DIRTY_FOR {
         let _ = file.sync_data();
     }
+}
+
+/// How long ago the file was changed, if this machine's clock has dated that.
+fn age(metadata: &Metadata) -> Duration {
+    let changed_at = Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
+    SystemTime::now().duration_since(UNIX_EPOCH + changed_at).unwrap_or_default()
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn draft_in(folder: &File, number: u128) -> PathBuf {
@@ -433,5 +465,27 @@ fn explain(url: &Url, error: io::Error) -> OutsideError {
     match Errno::from_io_error(&error).is_some_and(|errno| passing.contains(&errno)) {
         true => OutsideError::Unavailable(format!("the disk of {url} does not answer: {error}")),
         false => OutsideError::Failed(format!("cannot use {url}: {error}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_servers_times_do_not_show_that_a_tick_has_passed() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, top) = (folder.path().join("x"), format!("file://{}", folder.path().display()));
+        let top: Url = top.parse().unwrap();
+        fs::write(&path, "1").unwrap();
+        // By its times the file is old enough, as a new one is on a server whose clock is behind.
+        std::thread::sleep(2 * TICK);
+        let disk = Disk::new(std::slice::from_ref(&top));
+        *lock(&disk.last_device) = Some((path.metadata().unwrap().dev(), FILE_SERVERS[0]));
+        let (began, find) = (Instant::now(), || disk.find(top.join("x").unwrap()).unwrap().unwrap().object);
+        let (object, file) = (find(), File::open(&path).unwrap());
+        settle(&file, &file.metadata().unwrap(), object.known_since);
+        assert!(began.elapsed() >= TICK && object.known_since >= Some(began));
+        assert_eq!(find().known_since, object.known_since);
     }
 }

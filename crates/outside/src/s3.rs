@@ -397,7 +397,7 @@ fn describe(url: Url, meta: ObjectMeta) -> Result<Object> {
     let version = meta.e_tag.ok_or_else(|| OutsideError::Failed(format!("{url} has no ETag")))?;
     // A listing has finer times than a look at one object.
     let time = Time(meta.last_modified.timestamp().max(0) as u64 * 1_000_000);
-    Ok(Object { url, real: None, hides_changes: false, size: meta.size, version, time })
+    Ok(Object { url, real: None, hides_changes: false, known_since: None, size: meta.size, version, time })
 }
 
 /// S3's refusals quote the key's id and the session's token, so only their status and code are passed on.

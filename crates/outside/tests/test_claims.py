@@ -176,3 +176,35 @@ def test_a_busy_neighbour_fails_only_an_export_that_shares_its_name(cluster, dis
     cluster("job", "resume", slow)
     cluster("job", "wait", slow, code=int("status" in names))
     assert (disk.get("d/long"), disk.get("d/status")) == (None if "status" in names else b"", b"32\n")
+
+
+@pytest.mark.parametrize("later", ["1", "2"])
+@pytest.mark.parametrize("inputs", [{"in": "latest/x"}, {"in/": "latest"}])
+def test_a_reader_fails_if_its_link_is_pointed_at_a_later_jobs_bytes(cluster, disk, tmp_path, inputs, later):
+    (disk.path / "run7").mkdir()
+    (disk.path / "latest").symlink_to("run7")
+    wait = task("wait", f"until [ -e {tmp_path}/gate ]; do sleep 0.05; done", after="w")
+    read = task("r", "grep -r 1 in", {name: disk / it for name, it in inputs.items()}, after=["w", "wait"])
+    first = submit(cluster, [task("w", "echo 1 >out", outputs={"out": disk / "latest/x"}), wait, read])
+    export = f"select state from tasks where job = '{first}' and id = 'w>export'"
+    eventually(lambda: cluster.sql(export) == [["done"]])
+    cluster.run([task("w", f"echo {later} >out", outputs={"out": disk / "run8/x"})])
+    (disk.path / "latest").unlink()
+    (disk.path / "latest").symlink_to("run8")
+    (tmp_path / "gate").touch()
+    said = cluster("job", "wait", first, code=int(later != "1"))
+    assert ("which a later job has made" in said) == (later != "1")
+
+
+@pytest.mark.parametrize("flags", [[], ["--reuse"]])
+def test_a_folder_of_links_gives_a_reader_its_jobs_output(cluster, disk, tmp_path, flags):
+    disk.put("run/x", b"yesterday\n")
+    (disk.path / "links").mkdir()
+    (disk.path / "links/x").symlink_to("../run/x")
+    # The export fails before it publishes anything, since a file has the place of a folder.
+    disk.put("a/b", b"")
+    outputs = {"x": disk / "run/x", "a/": disk / "a"}
+    write = task("w", "mkdir -p a/b/c; echo today | tee a/b/c/d >x", outputs=outputs)
+    read = task("r", f"cp in/x {tmp_path}/seen", {"in/": disk / "links"}, after="w")
+    cluster.run([write, read], *flags, code=1)
+    assert ((tmp_path / "seen").read_text(), disk.get("run/x")) == ("today\n", b"yesterday\n")

@@ -124,3 +124,24 @@ def test_a_task_reads_what_was_written_through_a_map_on_tmpfs(bare, tmp_path):
                 array[:] = byte * len(array)
                 bare.run([read])
                 assert (tmp_path / "seen").read_bytes() == byte
+
+
+@pytest.mark.parametrize(("name", "reused"), [("sample", 0), ("copy", 1)])
+def test_reuse_notices_a_write_through_a_map_on_tmpfs(bare, tmp_path, name, reused):
+    (point := tmp_path / "point").mkdir()
+    tasks = [
+        task("c", "cp in out", {"in": f"file://{point}/sample"}, {"out": f"file://{point}/copy"}),
+        task("r", "cp in out", {"in": f"file://{point}/copy"}, {"out": "/seen"}, "c"),
+    ]
+    with mounted("-t", "tmpfs", "none", point), worker_of(bare, point):
+        (point / "sample").write_bytes(b"1")
+        bare.run(tasks)
+        assert bare.run(tasks, "--reuse")["reused"] == 3
+        # A page that is read first becomes writable without a fault, which would have dated the file.
+        with (point / name).open("r+b") as file, mmap.mmap(file.fileno(), 0) as array:
+            array[0] += 1
+        # A changed copy is made again, so its reader has the bytes that it had.
+        assert bare.run(tasks, "--reuse")["reused"] == reused
+        assert (
+            bare("fs", "get", "/seen", "-") == (point / "sample").read_text() == (point / "copy").read_text()
+        )

@@ -5,6 +5,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use std::fmt;
+use std::time::Instant;
 use tablestack_protocol::Time;
 use tablestack_protocol::files::Node;
 use tablestack_protocol::ids::stable_hash;
@@ -30,6 +31,8 @@ pub struct Object {
     pub real: Option<Url>,
     /// Whether its bytes can change while its version stays. No cache may then keep them.
     pub hides_changes: bool,
+    /// Set if another machine's clock dates its changes: since when this process has known this version.
+    pub known_since: Option<Instant>,
     pub size: u64,
     /// An ETag, or a file's inode, size and times. It changes whenever the bytes do.
     pub version: String,

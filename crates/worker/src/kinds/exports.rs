@@ -11,7 +11,7 @@
 
 use super::copies::{self, find_copy, require_not_lost};
 use super::derived::hasher_of;
-use super::imports::{Setback, outside_of};
+use super::imports::{Setback, hash_of, outside_of};
 use super::input_folders::Tree;
 use super::locations;
 use super::tickets::Ticket;
@@ -46,7 +46,13 @@ pub async fn find_untouched(
     let receipts = receipts.filter_map(|(suffix, node)| Some((url.join(suffix).ok()?, node.clone())));
     let look = |(url, node): (Url, Node)| {
         let outside = outside.clone();
-        async move { outside.find(&url).await.map(|found| Some(found?.object).filter(|it| it.has_receipt(&node))) }
+        async move {
+            let found = outside.find(&url).await?.map(|it| it.object).filter(|it| it.has_receipt(&node));
+            let Some(object) = found else { return Ok::<_, OutsideError>(None) };
+            let is_intact = !object.hides_changes
+                || Some(hash_of(&*outside, &object).await?) == node.sealed().and_then(|it| it.imprint.hash);
+            Ok(is_intact.then_some(object))
+        }
     };
     let mut looks = stream::iter(Vec::from_iter(receipts)).map(look).buffer_unordered(LOOKS);
     let mut behind_links = Vec::new();
@@ -257,13 +263,10 @@ async fn was_exported_before_restore(
     if is_known || latest < backed_up_at.0 || object.time > restored_at {
         return Ok(false);
     }
-    let (mut hasher, has_size) =
-        (blake3::Hasher::new(), copy.content.as_ref().map(|it| it.size()) == Some(object.size));
-    let mut pieces = outside_of(attempt)?.read(object);
-    while has_size && let Some(bytes) = pieces.try_next().await? {
-        hasher.update(&bytes);
-    }
-    if has_size && copy.sealed().and_then(|it| it.imprint.hash) == Some(hasher.finalize().into()) {
+    if copy.content.as_ref().map(|it| it.size()) == Some(object.size)
+        && copy.sealed().and_then(|it| it.imprint.hash)
+            == Some(hash_of(&*outside_of(attempt)?, object).await?)
+    {
         return Ok(true);
     }
     let why = format!(

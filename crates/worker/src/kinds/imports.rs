@@ -26,6 +26,7 @@ use tablestack_protocol::{Inode, Path};
 
 /// How many inputs are looked up at a time, and how many small objects are fetched.
 const WINDOW: usize = 16;
+const HASHED_AT_ONCE: usize = 4;
 /// How long an attempt that has met an outage shows why, before it gives its slots back.
 const OUTAGE_PAUSE: Duration = Duration::from_secs(3);
 
@@ -86,6 +87,32 @@ impl Printout for Note {
 pub fn outside_of(attempt: &Attempt) -> Result<Arc<dyn Outside>, AttemptError> {
     let outside = attempt.host().settings.outside.clone();
     outside.ok_or_else(|| AttemptError::Blamed(Blame::Unclear, "its worker has no --outside".into()))
+}
+
+pub async fn hash_of(outside: &dyn Outside, object: &Object) -> Result<[u8; 32], OutsideError> {
+    let (mut hasher, mut pieces) = (blake3::Hasher::new(), outside.read(object));
+    while let Some(bytes) = pieces.try_next().await? {
+        hasher.update(&bytes);
+    }
+    Ok(hasher.finalize().into())
+}
+
+/// Gives each item its hash, if only that tells whether it has changed.
+async fn add_hashes(
+    outside: &Arc<dyn Outside>,
+    items: &mut BTreeMap<String, Item>,
+) -> Result<(), OutsideError> {
+    let doubtful = items.values().filter(|item| item.object.as_ref().is_some_and(|it| it.hides_changes));
+    let doubtful = Vec::from_iter(doubtful.filter_map(|it| Some((it.suffix.clone(), it.object.clone()?))));
+    let hash = |(suffix, object): (String, Box<Object>)| {
+        let outside = outside.clone();
+        async move { hash_of(&*outside, &object).await.map(|hash| (suffix, hash)) }
+    };
+    let mut hashes = stream::iter(doubtful).map(hash).buffer_unordered(HASHED_AT_ONCE);
+    while let Some((suffix, hash)) = hashes.try_next().await? {
+        items.entry(suffix).and_modify(|item| item.hash = Some(Box::new(hash)));
+    }
+    Ok(())
 }
 
 /// A program's output that an item is.
@@ -208,6 +235,17 @@ async fn look_outside(
     Ok(Some(folders.chain(objects.into_iter().map(|it| (suffix(&it.url), Some(it)))).collect()))
 }
 
+fn made(url: Option<Url>, copy: &Node) -> Option<Box<Made>> {
+    Some(Box::new(Made { url: url?, inode: copy.inode, hash: copy.sealed()?.imprint.hash? }))
+}
+
+/// An item that is read from the cluster.
+fn unexported(suffix: &str, url: Option<Url>, copy: &Node) -> Item {
+    let file = copy.content.clone().map(|content| exchange::Input { content, bytes: None });
+    let time = file.as_ref().map(|_| copy.created_at);
+    Item { file, time, made: made(url, copy), ..Item::folder(suffix.into()) }
+}
+
 async fn pin_one(attempt: &Attempt, name: String, url: Url) -> Result<InputFolder, Setback> {
     let (outside, job, is_folder) = (outside_of(attempt)?, attempt.assignment.job, name.ends_with('/'));
     let missing = |what: &str, url: &str| {
@@ -215,22 +253,13 @@ async fn pin_one(attempt: &Attempt, name: String, url: Url) -> Result<InputFolde
     };
     let mut copies = Copies::of(attempt, &url, is_folder).await?;
     copies.tree.retain(|suffix, node| !suffix.is_empty() || node.is_directory() == is_folder);
-    let made = |suffix: &str, node: &Node| {
-        let hash = node.sealed()?.imprint.hash?;
-        Some(Box::new(Made { url: url.join(suffix).ok()?, inode: node.inode, hash }))
-    };
     let (mut items, mut exported) = (BTreeMap::new(), BTreeMap::new());
     for (suffix, node) in copies.tree.iter().filter(|(_, node)| node.standing(job) == Standing::Own) {
         if node.exported().is_some() {
             exported.insert(suffix.clone(), node);
             continue;
         }
-        let file = node.content.clone().map(|content| exchange::Input { content, bytes: None });
-        let time = file.as_ref().map(|_| node.created_at);
-        items.insert(
-            suffix.clone(),
-            Item { file, time, made: made(suffix, node), ..Item::folder(suffix.clone()) },
-        );
+        items.insert(suffix.clone(), unexported(suffix, url.join(suffix).ok(), node));
     }
     let is_all_here = exported.is_empty() && (copies.is_in_output("") || items.contains_key(""));
     let found = if is_all_here { None } else { look_outside(&*outside, &url, is_folder).await? };
@@ -239,11 +268,14 @@ async fn pin_one(attempt: &Attempt, name: String, url: Url) -> Result<InputFolde
         if exported.contains_key(&suffix) || !copies.is_in_output(&suffix) {
             let receipt =
                 copies.tree.get(&suffix).filter(|it| object.as_ref().is_some_and(|o| o.has_receipt(it)));
-            let (made, time) = (receipt.and_then(|it| made(&suffix, it)), object.as_ref().map(|it| it.time));
+            let (made, time) =
+                (receipt.and_then(|it| made(url.join(&suffix).ok(), it)), object.as_ref().map(|it| it.time));
             let item = Item { time, object: object.map(Box::new), made, ..Item::folder(suffix.clone()) };
             items.entry(suffix).or_insert(item);
         }
     }
+    // The hash of the job's own bytes, for each of its outputs in whose place lies something else.
+    let mut replaced = BTreeMap::new();
     for (suffix, receipt) in
         exported.into_iter().filter(|it| items.get(&it.0).is_none_or(|it| it.made.is_none()))
     {
@@ -262,6 +294,7 @@ async fn pin_one(attempt: &Attempt, name: String, url: Url) -> Result<InputFolde
         if !items.contains_key(&suffix) {
             return Err(missing("file", url.as_str()));
         }
+        replaced.insert(suffix, receipt.sealed().and_then(|it| it.imprint.hash));
     }
     if items.is_empty() && !exists {
         let what = if is_folder { "folder" } else { "file" };
@@ -285,15 +318,35 @@ async fn pin_one(attempt: &Attempt, name: String, url: Url) -> Result<InputFolde
     let mut real_paths = BTreeMap::new();
     for (suffix, real, node) in copies_behind_links(attempt, &items).await? {
         require_not_lost(attempt, real.as_str(), &node)?;
-        let (task, item) = (&attempt.assignment, &items[&suffix]);
-        let is_output =
-            item.object.as_ref().is_some_and(|it| it.has_receipt(&node) || it.time == node.created_at);
+        let (task, hash) = (&attempt.assignment, node.sealed().and_then(|it| it.imprint.hash));
+        let Some(object) = items[&suffix].object.clone() else { continue };
+        let mut is_output = object.has_receipt(&node) || object.time == node.created_at;
+        if node.standing(job) == Standing::Own && !node.is_directory() {
+            if node.exported().is_none() {
+                items.insert(suffix.clone(), unexported(&suffix, Some(real.clone()), &node));
+                is_output = true;
+            } else if !is_output
+                && outside.find(&object.url).await?.is_none_or(|now| now.object.version != object.version)
+            {
+                return Err(OutsideError::Changed(object.url).into());
+            }
+        } else if is_output
+            && node.last_job() > Some(job)
+            && replaced.get(&suffix).is_some_and(|own| *own != hash)
+        {
+            let why = format!(
+                "{} now leads to {real}, which a later job has made; submit this job again",
+                object.url
+            );
+            return Err(OutsideError::Failed(why).into());
+        }
         let is_given = url.join(&suffix).is_ok_and(|it| is_given(&task.given, it.copy().as_str()));
         if task.reuses && is_output && !is_given && !copies.tree.contains_key(&suffix) {
             real_paths.insert(suffix.clone(), real.copy());
             copies.tree.insert(suffix, node);
         }
     }
+    add_hashes(&outside, &mut items).await?;
     Ok(InputFolder::of_url(
         Input { name, items: items.into_values().collect() },
         &url,

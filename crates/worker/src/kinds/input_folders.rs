@@ -117,6 +117,7 @@ impl InputFolder {
                 time,
                 object: None,
                 made: None,
+                hash: None,
             }
         };
         let shown = self.tree.iter().filter(|(suffix, _)| !hidden.contains(suffix.as_str()));

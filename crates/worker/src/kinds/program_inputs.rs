@@ -35,11 +35,13 @@ pub struct Item {
     /// Takes the place of `file`, if the bytes are outside the cluster.
     pub object: Option<Box<Object>>,
     pub made: Option<Box<Made>>,
+    /// That of an `object` whose version [says too little](Object::hides_changes).
+    pub hash: Option<Box<[u8; 32]>>,
 }
 
 impl Item {
     pub fn folder(suffix: String) -> Item {
-        Item { suffix, file: None, time: None, object: None, made: None }
+        Item { suffix, file: None, time: None, object: None, made: None, hash: None }
     }
 }
 
@@ -53,14 +55,15 @@ impl Input {
     /// Content never changes, and its address is never used again, even after a restore.
     pub fn version(&self) -> [u8; 32] {
         let mut version = blake3::Hasher::new();
-        for Item { suffix, file, time, object, made } in &self.items {
+        for Item { suffix, file, time, object, made, hash } in &self.items {
             if let Some(made) = made {
-                version.update(&codec::encode(&(suffix, &made.url, made.hash)));
+                version.update(&codec::encode(&(suffix, &made.url, hash.as_deref().unwrap_or(&made.hash))));
                 continue;
             }
             // An object that is uploaded again with the same ETag has not changed, though its time has.
             if let Some(object) = object {
                 version.update(&codec::encode(&(suffix, &object.url, object.size, &object.version)));
+                hash.iter().for_each(|hash| _ = version.update(&**hash));
                 continue;
             }
             version.update(&codec::encode(&(suffix, file.as_ref().map(|file| &file.content), time)));
@@ -85,8 +88,14 @@ pub fn files(attempt: &mut Attempt, names: Vec<String>) -> Vec<Input> {
         _ => Default::default(),
     };
     let input = |(name, file)| {
-        let item =
-            Item { suffix: String::new(), file: Some(file), time: times.next(), object: None, made: None };
+        let item = Item {
+            suffix: String::new(),
+            file: Some(file),
+            time: times.next(),
+            object: None,
+            made: None,
+            hash: None,
+        };
         Input { name, items: vec![item] }
     };
     names.into_iter().zip(mem::take(&mut attempt.assignment.inputs)).map(input).collect()

@@ -179,6 +179,7 @@ impl Bucket {
             url: url.clone(),
             real: None,
             hides_changes: false,
+            known_since: None,
             size: version.len() as u64,
             version,
             time: Time(0),
