@@ -305,6 +305,36 @@ fn lineage_passes_through_links_on_a_shared_disk() {
 }
 
 #[test]
+fn a_file_has_one_lineage_under_all_its_recorded_urls_and_a_folder_has_none() {
+    let shared = tempfile::tempdir().unwrap();
+    let outside = format!("file://{}", shared.path().display());
+    fs::create_dir(shared.path().join("v1")).unwrap();
+    for (link, target) in [("latest", "v1"), ("last", "latest/x")] {
+        std::os::unix::fs::symlink(target, shared.path().join(link)).unwrap();
+    }
+    fs::write(shared.path().join("v1/sample"), "bad").unwrap();
+    let cluster = Cluster::start(&["--partitions=2", "--workers=1", "--outside", &outside]);
+    let url = |name| format!("{outside}/{name}");
+    for (job, from, to) in [
+        ("write", url("v1/sample"), url("latest/x")),
+        ("far", url("last"), "/far".into()),
+        ("near", url("v1/x"), "/near".into()),
+    ] {
+        cluster.with_job("run", job, [script("t", &[], "cp a b", json!({"a": from}), json!({"b": to}))]).ok();
+    }
+    for name in ["last", "latest/x", "v1/x"] {
+        let mut written = lineage(&cluster, &[&url(name), "--downstream"]);
+        written.retain(|row| row.contains(" wrote "));
+        assert_eq!(written, ["1 far t wrote /far", "1 near t wrote /near"], "{name}");
+        assert!(lineage(&cluster, &[&url(name)]).iter().any(|row| row.ends_with("v1/sample")), "{name}");
+    }
+    for folder in [url("v1"), url("v1/")] {
+        let said = cluster.run(&["fs", "lineage", &folder, "--downstream"]).stderr;
+        assert!(said.contains("is a folder, and only a file has a lineage"), "{said}");
+    }
+}
+
+#[test]
 fn a_urls_descendants_include_its_readers_in_the_job_that_wrote_it() {
     let shared = tempfile::tempdir().unwrap();
     let outside = format!("file://{}", shared.path().display());

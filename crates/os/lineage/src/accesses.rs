@@ -40,6 +40,12 @@ impl Version {
         if let Version::Outside(text) = self { text.rsplit_once('#').map(|(url, _)| url) } else { None }
     }
 
+    /// For a file on a shared disk: its inode, size and time, which are the same under each of its URLs.
+    pub fn on_disk(&self) -> Option<&str> {
+        let Version::Outside(text) = self else { return None };
+        text.strip_prefix("file://")?.rsplit_once('#').map(|(_, version)| version)
+    }
+
     /// The version by which readers and writers are joined. That of a file on a shared disk is its inode, its size, and the
     /// times of its last write and its last change of status. `chmod` or a hard link changes the last, and no byte.
     #[must_use]

@@ -72,6 +72,8 @@ pub fn catalog() -> Catalog {
         .view(&walks::DESCENDANTS)
         .question::<steps::Touching>()
         .question::<steps::Lives>()
+        .question::<steps::Aliases>()
+        .question::<steps::HasUrlsBelow>()
         .question::<steps::VersionsAt>()
         .view(&critical_path::CRITICAL_PATH)
         .question::<critical_path::LastTask>()

@@ -141,3 +141,51 @@ impl LongQuestion for VersionsAt {
         Ok(found)
     }
 }
+
+/// The versions under which records here have the same files of a shared disk by other URLs, as they do behind a link.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Aliases(pub BTreeSet<Version>);
+
+impl LongQuestion for Aliases {
+    const NAME: &str = "Aliases";
+    type Answer = BTreeSet<Version>;
+
+    fn answer_within(self, snapshot: &Database, allowance: &Allowance) -> Result<Self::Answer> {
+        let mut found = BTreeSet::new();
+        visit_candidates((snapshot, allowance), self.0.iter().cloned(), false, |snapshot, number, _| {
+            let sought = accesses(snapshot, number).filter(|it| self.0.contains(&it.version));
+            let files = BTreeSet::from_iter(sought.filter_map(|it| it.version.on_disk().map(Name::new)));
+            for access in accesses(snapshot, number) {
+                let bytes = size_of::<Access>() + bytes_of(&access);
+                if access.version.on_disk().is_some_and(|it| files.contains(it))
+                    && found.insert(access.version)
+                {
+                    allowance.charge(bytes)?;
+                }
+            }
+            Ok(())
+        })?;
+        Ok(found)
+    }
+}
+
+/// Whether a record here has a URL that begins with this text. No index has those.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct HasUrlsBelow(pub Name);
+
+impl LongQuestion for HasUrlsBelow {
+    const NAME: &str = "HasUrlsBelow";
+    type Answer = bool;
+
+    fn answer_within(self, snapshot: &Database, allowance: &Allowance) -> Result<bool> {
+        let mut is_found = false;
+        allowance.try_collect::<(), ()>(snapshot, |snapshot, portion| {
+            let mut records = snapshot.os().lineage.records.window(portion).iter();
+            is_found = is_found
+                || records
+                    .any(|(number, _)| accesses(snapshot, *number).any(|it| it.path.starts_with(&*self.0)));
+            Ok(Vec::new())
+        })?;
+        Ok(is_found)
+    }
+}

@@ -2,7 +2,7 @@
 //! does not show where the records have gaps.
 
 use super::lineage::{is_copy, joinable, names_of, verb};
-use super::steps::{Lives, Touching, VersionsAt, bytes_of};
+use super::steps::{Aliases, HasUrlsBelow, Lives, Touching, VersionsAt, bytes_of};
 use crate::files::namespace;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -103,7 +103,12 @@ async fn walk(wanted: &Wanted, wrote: bool) -> Result<Vec<Row>> {
         return Err(wanted.refuse(bar).await);
     }
     let mut level = versions_of(wanted, &origin).await?;
-    let copies = if wrote { BTreeSet::new() } else { copies_of(wanted, &origin, &level).await? };
+    let first = level.first().cloned();
+    level.extend(aliases_of(wanted, &level).await?);
+    let copies = if wrote { BTreeSet::new() } else { copies_of(wanted, &origin, first, &level).await? };
+    if level.is_empty() && copies.is_empty() {
+        require_no_folder(wanted, &origin).await?;
+    }
     let has_copies = !copies.is_empty();
     level.extend(copies);
     let (reached, visited, rows, dead_ends) =
@@ -263,8 +268,13 @@ async fn changed_versions(wanted: &Wanted, of: &BTreeSet<Version>) -> Result<BTr
 }
 
 /// The tasks of a job that writes a URL read its copy in the cluster, which has a version of its own.
-async fn copies_of(wanted: &Wanted, origin: &str, versions: &BTreeSet<Version>) -> Result<BTreeSet<Version>> {
-    let named = versions.first().filter(|_| Url::is_meant(origin)).and_then(Version::url);
+async fn copies_of(
+    wanted: &Wanted,
+    origin: &str,
+    first: Option<Version>,
+    versions: &BTreeSet<Version>,
+) -> Result<BTreeSet<Version>> {
+    let named = first.as_ref().filter(|_| Url::is_meant(origin)).and_then(Version::url);
     let is_one_version = named.is_some_and(|url| url != origin);
     let Ok(url) = Url::try_from(named.unwrap_or(origin).to_owned()) else { return Ok(BTreeSet::new()) };
     let (copy, exports) = (url.copy(), touching(wanted, versions, true).await?);
@@ -287,6 +297,28 @@ async fn copies_of(wanted: &Wanted, origin: &str, versions: &BTreeSet<Version>) 
         copies.extend(recorded.into_iter().flat_map(|(_, versions)| versions));
     }
     Ok(copies)
+}
+
+/// A task records a file behind a link by the URL that it gave and by the real one, and other tasks may give other URLs.
+async fn aliases_of(wanted: &Wanted, versions: &BTreeSet<Version>) -> Result<BTreeSet<Version>> {
+    let on_disk = BTreeSet::from_iter(versions.iter().filter(|it| it.on_disk().is_some()).cloned());
+    // A store of an earlier release would not know the question.
+    if on_disk.is_empty() || !wanted.snapshot.map().await?.format().has::<15>() {
+        return Ok(BTreeSet::new());
+    }
+    Ok(wanted.snapshot.ask_work_partitions(Aliases(on_disk)).await?.into_iter().flat_map(|it| it.1).collect())
+}
+
+/// An empty answer for a folder would say that no task has read or written its files.
+async fn require_no_folder(wanted: &Wanted, origin: &str) -> Result<()> {
+    if !Url::is_meant(origin) || !wanted.snapshot.map().await?.format().has::<15>() {
+        return Ok(());
+    }
+    let below = HasUrlsBelow(format!("{}/", origin.trim_end_matches('/')).into());
+    match wanted.snapshot.ask_work_partitions(below).await?.into_iter().any(|(_, is_found)| is_found) {
+        true => Err(Error::execution(format!("{origin} is a folder, and only a file has a lineage"))),
+        false => Ok(()),
+    }
 }
 
 async fn versions_of(wanted: &Wanted, origin: &str) -> Result<BTreeSet<Version>> {
