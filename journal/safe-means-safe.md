@@ -36,7 +36,7 @@ The second opening of a volume cost another of the leader's pauses. A writer who
 | The machine's name too | Clones of one image would all be one host, and lose their stripes |
 | **The kernel's boot id and the network namespace too** | Chosen. It changes at a boot, which makes the owners look at that holder's volumes again. Loopback addresses stay hosts of their own, for trial clusters |
 
-A partition's replicas still go by the address alone.
+A partition's replicas [go by the same](bugs/two-stores-pass-for-two-hosts.md).
 
 ## What a zone is
 

@@ -10,4 +10,4 @@
 
 **Test.** `volume_placement::one_machine_is_one_host_under_any_address`. It uses what the fix adds, so it cannot be built without it. The script failed before the fix and passes after it.
 
-**Cost.** After the upgrade, volumes with two copies on one machine move. A partition's replicas still go by the address.
+**Cost.** After the upgrade, volumes with two copies on one machine move. A partition's replicas needed [another fix](two-stores-pass-for-two-hosts.md).

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tablestack_wire::cluster::{Alert, ClusterMap, Store, StoreState};
 use tablestack_wire::holders::Holder;
 use tablestack_wire::stripes::STRIPE_COPIES;
-use tablestack_wire::{Format, HolderId, Name};
+use tablestack_wire::{Format, HolderId, Name, NodeId};
 
 /// No volume needs more zones or hosts than this.
 const DOMAINS_COUNTED: usize = 8;
@@ -57,6 +57,22 @@ impl Holders {
             true => self.zones <= 1 || one.zone == other.zone && !one.zone.is_empty(),
             false => one.zone == other.zone,
         }
+    }
+
+    /// The stores that the map has on a wrong host, each with the right one. Those on one machine all get the host of the first.
+    /// They part only while all are up, since they learn of their machine's boot one by one.
+    pub(crate) fn corrected_hosts(&self, map: &ClusterMap) -> Vec<(NodeId, Name)> {
+        let are_all_up = map.members().all(|(node, _)| self.is_up(HolderId::of_store(node)));
+        let (mut known, mut corrected) = (Vec::<((&str, u64), &str)>::new(), Vec::new());
+        for (node, store) in map.members() {
+            let id = self.holders.get(&HolderId::of_store(node)).map_or(0, |row| row.host_id);
+            let own = (Store::host_of(&store.address), id);
+            let shared = known.iter().find(|&&(other, _)| is_one_host(own, other)).map(|&(_, host)| host);
+            let host = shared.unwrap_or(if are_all_up && id != 0 { own.0 } else { &store.host });
+            known.extend((id != 0).then_some((own, host)));
+            corrected.extend((host != store.host).then(|| (node, host.into())));
+        }
+        corrected
     }
 
     /// Counts the zones and hosts anew, and returns whether volumes must now lie further apart, or need not.

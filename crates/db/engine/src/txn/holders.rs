@@ -123,6 +123,19 @@ impl Txn {
         for (holder, row) in Vec::from_iter(news.chain(unheard)) {
             self.commit_holder(holder, row);
         }
+        self.correct_hosts();
+    }
+
+    /// A machine may have several addresses, and a partition's replicas are kept apart by the map's hosts.
+    fn correct_hosts(&mut self) {
+        let corrected = self.holders.corrected_hosts(self.map());
+        if !corrected.is_empty() && self.format().has::<15>() && !self.repair.is_under_way() {
+            let mut map = self.map().clone();
+            for (node, host) in corrected {
+                map.stores.entry(node).and_modify(|store| store.host = host);
+            }
+            self.commit_map(map);
+        }
     }
 
     fn health_by_heartbeats(&self, holder: HolderId, before: Health, patience: u64) -> Health {

@@ -1,10 +1,12 @@
 //! Which holders a new volume gets.
 
 use crate::holders::{Farm, OWNER, beat};
-use crate::scenario::MAP;
+use crate::scenario::{Call, MAP};
 use std::collections::{BTreeMap, BTreeSet};
+use tablestack_engine::{Database, Header};
+use tablestack_kernel::OS;
 use tablestack_protocol::admin::SetReplicas;
-use tablestack_protocol::cluster::StoreState;
+use tablestack_protocol::cluster::{ClusterMap, Store, StoreState};
 use tablestack_protocol::content::ReserveRoom;
 use tablestack_protocol::holders::{Heartbeat, HolderRefusal, Identity};
 use tablestack_protocol::limits::{MAX_HOLDERS_A_CREDENTIAL, SILENT_TICKS, UPLOAD_TICKS};
@@ -21,7 +23,7 @@ impl Farm {
 
     fn hear_from(&mut self, role: Role, number: u64, beat: Heartbeat) -> Result<(), Refusal> {
         let map = &mut self.scenario.databases[MAP];
-        map.begin(tablestack_engine::Header { ticks: 0, ..*map.header() });
+        map.begin(Header { ticks: 0, ..*map.header() });
         let answer =
             map.call(&Invocation::new(None, &beat).signed(Credential { role, number }).unwrap().0, None);
         map.finish();
@@ -285,4 +287,28 @@ fn a_store_that_moves_to_another_machine_counts_as_on_that_host() {
         .call(MAP, TendMap { addresses: vec![(NodeId(3), "store-1:2".into())], ..TendMap::default() })
         .unwrap();
     assert_eq!(farm.scenario.databases[MAP].map().stores[&NodeId(3)].host, "store-1");
+}
+
+#[test]
+fn a_partitions_replicas_leave_a_machine_that_has_two_stores_under_different_names() {
+    let stores = (1..=4).map(|node| Store::new(NodeId(node), &format!("name-{node}:1"), ""));
+    let map = ClusterMap::bootstrap(stores.collect(), 3, 3, 0);
+    let mut farm = Farm::of(0);
+    farm.scenario.databases = map.partitions.keys().map(|&id| Database::new(&OS, id, map.clone())).collect();
+    let mut map_after = |machines: &[u64]| {
+        for (node, &host_id) in (1..).zip(machines) {
+            let beat = Heartbeat { identity: Identity::Store(NodeId(node)), host_id, ..beat(0, 0) };
+            farm.hear_from(Role::Store, 0, beat).unwrap();
+        }
+        let header = Header { ticks: 10, ..*farm.scenario.databases[MAP].header() };
+        farm.scenario.entry_with(MAP, header, Vec::<Call>::new());
+        farm.scenario.databases[MAP].map().clone()
+    };
+    let hosts = |map: &ClusterMap| Vec::from_iter(map.stores.values().map(|it| it.host.to_string()));
+    assert_eq!(map_after(&[1, 2, 3, 4]).version, map.version);
+    let shared = map_after(&[1, 1, 3, 4]);
+    assert_eq!(hosts(&shared), ["name-1", "name-1", "name-3", "name-4"]);
+    let is_crowded = |replicas: &[NodeId]| replicas.contains(&NodeId(1)) && replicas.contains(&NodeId(2));
+    assert!(shared.partitions.values().any(|it| is_crowded(&it.replicas) && it.moving.is_some()));
+    assert_eq!(hosts(&map_after(&[1, 2, 3, 4])), hosts(&map));
 }
