@@ -11,6 +11,12 @@ impl Files {
             let has_one_copy = lent.holders.len() == 1 && !self.names.entries().contains(key);
             check!(has_one_copy, "{key:?} is lent exclusively, and has a copy");
         }
+        for (key, _) in self.lent_directories.iter() {
+            check!(
+                self.lent.get(key).is_some_and(|lent| lent.exclusive),
+                "{key:?} is back, and kept as lent"
+            );
+        }
         for (key, lent) in self.lent.iter() {
             let mut readers = self.other_readers(self.names.entries().get(key), here);
             check!(!readers.any(|it| lent.holders.contains(&it)), "a holder of {key:?} has a reader bit");
@@ -45,7 +51,7 @@ impl Files {
     pub(crate) fn count_rows(&self) -> Vec<(&'static str, usize)> {
         vec![
             ("names", self.names.entries().len()),
-            ("lent names", self.lent.len()),
+            ("lent names", self.lent.len() + self.lent_directories.len()),
             ("loans", self.names.loans().len()),
             ("held-up names", self.held_up.len() + self.held_up_askers.len()),
             ("second-hand names", self.names.second_hand().len() + self.passed_on.len()),

@@ -1,10 +1,10 @@
 //! Ending all sharing as a repair begins, and taking it up again afterwards.
 //!
-//! Every partition forgets what it has lent, and gives back what it has borrowed. A name whose only copy was lost is
-//! gone. A name whose last change was lost is back as it was.
+//! Every partition forgets what it has lent, and gives back what it has borrowed. A file's name whose only copy was
+//! lost is gone. A directory's is back as it was when it was lent. So is any name whose last change was lost.
 
 use crate::messages::FileMessage;
-use crate::tables::{Files, Key};
+use crate::tables::{Files, Key, Loan};
 use tablestack_engine::Txn;
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::files::Node;
@@ -25,6 +25,9 @@ impl Files {
 
     /// Takes a message from before the repair, or a loan that comes back. Only names and deletions still matter.
     pub(crate) fn salvage(&mut self, txn: &mut Txn, from: PartitionId, message: FileMessage) {
+        if let FileMessage::Return(key, _) = &message {
+            self.lent_directories.remove(key);
+        }
         match message {
             FileMessage::Return(key, Some(node)) => self.take_back(txn, from, key, node),
             // The repair frees the directory's rows, but must not take it for one that has lost its name.
@@ -34,6 +37,23 @@ impl Files {
                     txn.send(from, &FileMessage::Return(key, Some(node)));
                 }
             }
+        }
+    }
+
+    /// The home would take the return of a shared loan for the deletion of a directory that it still believes lent.
+    pub(super) fn end_loan_in_repair(&mut self, txn: &mut Txn, key: &Key) {
+        let is_shared = self.names.loans().get(key).and_then(Loan::held).is_some_and(|held| !held.exclusive);
+        match is_shared && txn.format().has::<15>() {
+            true => _ = self.names.write_loan(key, None),
+            false => self.end_loan(txn, key),
+        }
+    }
+
+    /// All loans have come back by now, so the borrower or this partition has lost the row.
+    pub(super) fn put_back_directory(&mut self, key: Key, node: Node) {
+        self.lent_directories.remove(&key);
+        if !self.names.entries().contains(&key) {
+            self.names.write(&key, Some(node));
         }
     }
 

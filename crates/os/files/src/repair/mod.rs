@@ -3,7 +3,7 @@
 //! | phase | does |
 //! | --- | --- |
 //! | `End` | Waiting calls are refused, and every borrowed name goes back ([`loans`]) |
-//! | [`SPREADS`] | All partitions learn of every directory that any knows to have spread |
+//! | [`SPREADS`] | All partitions learn of every directory that any knows to have spread. Directories' names that have not come back are put back |
 //! | [`GATHER`] | Each name moves to its home. A directory's maker learns when the directory got its newest name |
 //! | [`WALK`] | A [`walk`] from the root reaches directories by their newest names |
 //! | [`OLDER_NAMES`] | An older name is dropped, unless no other name has reached its directory |
@@ -67,6 +67,7 @@ pub enum Cursor {
     Spreads(Inode),
     /// The directories that were made here, and have not spread.
     Directories(Inode),
+    LentDirectories,
 }
 
 impl Handle<Files> for RepairMessage {
@@ -96,6 +97,9 @@ impl Files {
                 self.end_sharing(txn);
                 vec![Cursor::Loans]
             }
+            SPREADS if !self.lent_directories.is_empty() => {
+                vec![Cursor::Spreads(first), Cursor::LentDirectories]
+            }
             SPREADS => vec![Cursor::Spreads(first)],
             GATHER => vec![names],
             WALK if txn.here() == Inode::ROOT.maker() => return self.reach(txn, Inode::ROOT),
@@ -112,7 +116,12 @@ impl Files {
         let next = match cursor {
             Cursor::Loans => {
                 let step = step_of(self.names.loans().iter());
-                each(txn, step, |txn, key, _| self.end_loan(txn, &key)).map(|_| Cursor::Loans)
+                each(txn, step, |txn, key, _| self.end_loan_in_repair(txn, &key)).map(|_| Cursor::Loans)
+            }
+            Cursor::LentDirectories => {
+                let step = step_of(self.lent_directories.iter());
+                each(txn, step, |_, key, node| self.put_back_directory(key, node))
+                    .map(|_| Cursor::LentDirectories)
             }
             Cursor::Names(from) => {
                 let step = step_of(self.names.entries().iter_from(&from));

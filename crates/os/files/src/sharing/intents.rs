@@ -45,7 +45,7 @@ impl Files {
             self.on_borrow(txn, coordinator, key, Demand { timestamp: asker.timestamp, need });
             return txn.send(coordinator, &FileMessage::Denied(asker));
         }
-        let node = if node.is_some() { self.names.write(&key, None) } else { None };
+        let node = if node.is_some() { self.take_to_lend(txn, &key) } else { None };
         let lent =
             Lent { holders: smallvec![coordinator], exclusive: true, is_intent: true, ..Lent::default() };
         self.lent.insert(key.clone(), lent);

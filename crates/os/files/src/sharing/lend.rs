@@ -61,6 +61,7 @@ impl Files {
     pub(crate) fn on_return(&mut self, txn: &mut Txn, borrower: PartitionId, key: Key, node: Option<Node>) {
         let lent = self.lent.get_mut(&key).filter(|lent| lent.holders.contains(&borrower));
         let Some(lent) = lent else { return };
+        self.lent_directories.remove(&key);
         lent.holders.retain(|holder| *holder != borrower);
         lent.exclusive = false;
         lent.is_intent = false;
@@ -165,12 +166,21 @@ impl Files {
         lent.recalled = None;
         let (directory, is_new_name) = (key.directory, exclusive && node.is_none());
         if exclusive && node.is_some() {
-            self.names.write(&key, None);
+            self.take_to_lend(txn, &key);
         }
         self.send_loan(txn, borrower, key, exclusive, node);
         if is_new_name {
             self.count_visit(txn, directory);
         }
+    }
+
+    /// Even a task that only lists a directory changes its row, so an unsafe recovery must not lose that on its way.
+    pub(super) fn take_to_lend(&mut self, txn: &Txn, key: &Key) -> Option<Node> {
+        let node = self.names.write(key, None)?;
+        if node.is_directory() && txn.format().has::<15>() {
+            self.lent_directories.insert(key.clone(), node.clone());
+        }
+        Some(node)
     }
 
     pub(super) fn recall(&mut self, txn: &mut Txn, key: &Key, timestamp: TxnTimestamp) {

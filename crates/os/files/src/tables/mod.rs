@@ -36,6 +36,10 @@ pub struct Files {
     /// The names whose home the partition is, and that others hold or have asked for.
     #[table(name = "lent_names", key(..))]
     pub lent: Tree<Key, Lent>,
+    /// The directories' names whose only copy is lent, as they were before. A repair puts back those that nobody returns.
+    #[table(name = "lent_directories", key(..))]
+    #[since(15)]
+    pub(crate) lent_directories: Tree<Key, Node>,
     #[tables]
     #[since(12)]
     pub readers: Readers,

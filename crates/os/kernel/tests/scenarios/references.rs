@@ -28,7 +28,7 @@ const WITHOUT_REFERENCES: &str = "\
     activity activity_totals awaited_turns blobs blocks claims commands refusals crowded_mailboxes dedup dedup_changes \
     dedup_lookups deferred_tasks directory_times directory_visits empty_parts events file_locks \
     full_partitions guarded_paths held_slots held_turns held_up_askers held_up_names inbound_streams \
-    incomplete_tasks job_names job_numbers jobs lent_names lock_leases past_locks locking lock_requests mail mailboxes \
+    incomplete_tasks job_names job_numbers jobs lent_directories lent_names lock_leases past_locks locking lock_requests mail mailboxes \
     namespace older_names outboxes part_growth part_reports part_worker_names part_workers parts \
     passed_on_names pinned_blocks reader_bits revoked_names walkers walks ready_tasks ready_sizes rechecks relays \
     owner_shares queue_sizes queue_totals queued_jobs queues watched_jobs referred_tasks \

@@ -1,8 +1,8 @@
 //! An unsafe recovery can undo either half of a directory's move. The repair leaves the directory exactly one name.
 
 use crate::scenario::{Kernel, MAP, Scenario, write};
-use tablestack_protocol::files::FileOp;
-use tablestack_protocol::{Inode, Name};
+use tablestack_protocol::files::{FileOp, Transact};
+use tablestack_protocol::{Inode, Name, Path};
 
 /// The home of the root's names.
 const HOME: usize = 1;
@@ -166,4 +166,44 @@ fn a_name_that_has_come_back_keeps_its_files_from_the_purge_of_the_lost_time() {
     scenario.recover(OTHER, earlier, 1);
     scenario.transact(HOME, [write("/other/back/saved", false)], &ALL);
     assert_eq!(scenario.paths(), ["/other/back/file", "/other/back/saved", "/other/file"]);
+}
+
+/// The row of `/top/read` is lent for a watch. Either its home loses its return, or its borrower loses the loan.
+#[test]
+fn a_directory_that_was_only_listed_keeps_its_name() {
+    for (is_home_lost, is_read_again) in [(true, false), (true, true), (false, false)] {
+        let mut scenario = Scenario::with_bulk();
+        scenario.transact(OTHER, [write("/top/read/file", false)], &ALL);
+        let (before, path) = (scenario.databases[THIRD].clone(), "/top/read".parse::<Path>().unwrap());
+        let call = |scenario: &mut Scenario, op| {
+            let _parked = scenario.call(THIRD, Transact { ops: vec![op] });
+            scenario.drain(&ALL);
+        };
+        call(&mut scenario, FileOp::Watch { path: path.clone() });
+        let lent = scenario.databases[OTHER].clone();
+        assert!(lent.os().files.lent.iter().any(|(key, it)| key.name == "read" && it.exclusive));
+        if is_home_lost {
+            scenario.transact(THIRD, [], &ALL);
+            if is_read_again {
+                call(&mut scenario, FileOp::Stat { path });
+            }
+            scenario.recover(OTHER, lent, 1);
+        } else {
+            scenario.recover(THIRD, before, 1);
+        }
+        assert_eq!(scenario.paths(), ["/top/read/file"]);
+        scenario.transact(THIRD, [delete("/top")], &ALL);
+        scenario.assert_empty();
+    }
+}
+
+#[test]
+fn a_directory_that_its_borrower_has_deleted_stays_deleted() {
+    let mut scenario = Scenario::with_bulk();
+    scenario.transact(OTHER, [write("/top/gone/file", false)], &ALL);
+    let _parked = scenario.call(THIRD, Transact { ops: vec![delete("/top/gone")] });
+    scenario.drain(&ALL);
+    scenario.recover(HOME, scenario.databases[HOME].clone(), 1);
+    let names = scenario.databases[OTHER].os().files.names.entries();
+    assert!(names.iter().all(|(key, _)| key.name != "gone"));
 }
