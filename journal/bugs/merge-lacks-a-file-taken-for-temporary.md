@@ -10,4 +10,4 @@
 
 **Test.** `test_a_job_that_has_lost_an_output_to_a_takeover_reads_no_other_state`.
 
-**What is left.** A job that had the output after the first and before the taker can still list a folder that lacks it. Nothing tells it from [an unrelated job](open/takeover-fails-an-unrelated-job.md).
+A job that had the output after the first and before the taker needed [another fix](middle-reuser-lists-a-folder-after-a-takeover.md).

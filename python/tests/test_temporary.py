@@ -135,6 +135,39 @@ def test_a_takeover_spares_what_an_unrelated_job_is_given(cluster, name):
     assert other.wait().state == "done"
 
 
+def test_a_takeover_spares_a_job_that_works_elsewhere(cluster, name):
+    with cluster.executor() as first:
+        first.run(["touch", "out"], outputs={"out": f"/{name}/a/part"})
+    other = cluster.executor(reuse=True)
+    with cluster.executor(reuse=True) as taker:
+        taker.options(temporary=[f"/{name}/a/part"]).run(["touch", "out"], outputs={"out": f"/{name}/a/part"})
+    with cluster.executor() as job:
+        job.run(["touch", "out"], outputs={"out": f"/{name}/ref/index"})
+    other.run(["true"], inputs={"in": f"/{name}/ref/index", "all/": f"/{name}/ref"})
+    other.submit(lambda: fsspec.filesystem("tablestack").exists(f"/{name}/a/other"))
+    assert other.wait().state == "done"
+
+
+@pytest.mark.parametrize("way", ["folder", "folder above", "listing", "lookup"])
+def test_the_middle_of_three_runs_reads_no_folder_that_the_last_has_emptied(cluster, name, way):
+    part = f"/{name}/parts/a"
+    with cluster.executor() as first:
+        first.run(["touch", "out"], outputs={"out": part})
+    middle = cluster.executor(reuse=True)
+    middle.run(["touch", "out"], outputs={"out": part}).result()
+    middle.run(["touch", "out"], outputs={"out": f"/{name}/parts/b"}).result()
+    with cluster.executor(reuse=True) as last:
+        last.options(temporary=[part]).run(["touch", "out"], outputs={"out": part})
+    if way == "listing":
+        reader = middle.submit(lambda: fsspec.filesystem("tablestack").ls(f"/{name}/parts"))
+    elif way == "lookup":
+        reader = middle.submit(lambda: fsspec.filesystem("tablestack").exists(part))
+    else:
+        reader = middle.run(["true"], inputs={"in/": f"/{name}/parts" if way == "folder" else f"/{name}"})
+    assert "which a later job may have changed" in str(reader.exception())
+    assert middle.wait().state == "failed"
+
+
 @pytest.mark.parametrize("way", ["middle job", "folder", "listing", "lookup"])
 def test_a_job_that_has_lost_an_output_to_a_takeover_reads_no_other_state(cluster, name, way):
     part = f"/{name}/parts/a"

@@ -2,13 +2,32 @@
 
 use crate::tables::TxnTimestamp;
 use tablestack_protocol::files::FileError;
-use tablestack_protocol::{Inode, Path};
+use tablestack_protocol::{Inode, JobId, Path};
 
 /// What the check for [remnants](tablestack_protocol::remnants) needs to know of a task.
 #[derive(Clone, Copy)]
 pub struct Reuse<'a> {
     pub given: &'a [Path],
     pub is_reused: bool,
+}
+
+/// A later job has taken outputs of a task's job for temporary ones, or may have. Their paths keep no trace of that once they
+/// are deleted. So the task may see no later job's output, and may rely on no listing and no name's absence.
+pub struct Loss<'a> {
+    pub taker: JobId,
+    /// If the job only may have had those outputs: the paths at or below which they lay. It is free to look elsewhere.
+    pub only_at: Option<&'a [Path]>,
+}
+
+impl Loss<'_> {
+    /// A job that only may have lost an output is believed about what it is `given`.
+    pub(crate) fn may_affect(&self, path: &str, given: &[Path]) -> bool {
+        let Ok(path) = Path::of_any_length(path) else { return true };
+        self.only_at.is_none_or(|lost| {
+            lost.iter().any(|it| it.contains(&path) || path.contains(it))
+                && !given.iter().any(|it| it.contains(&path))
+        })
+    }
 }
 
 /// Why a transaction has not taken effect. Unless it is parked, its wait has ended, if it had one.

@@ -24,7 +24,7 @@ mod tables;
 mod temporaries;
 mod transaction;
 
-pub use commits::{Reuse, Touch, Touched, Unapplied};
+pub use commits::{Loss, Reuse, Touch, Touched, Unapplied};
 pub use messages::{FileMessage, Gone, Walk};
 pub use namespace::{Attempt, Committed, Inputs, Namespace, Starter};
 pub use repair::RepairMessage;

@@ -3,7 +3,7 @@
 //! A caller sees transactions that succeed, are refused or must wait. It sees no loan, lock or cache. The file
 //! service never calls back: when a wait ends, the caller finds that among the [`Woken`].
 
-use crate::commits::{Reuse, Touch, Unapplied};
+use crate::commits::{Loss, Reuse, Touch, Unapplied};
 use crate::sharing::likely_readers;
 use crate::tables::{Files, Purpose, ReadSet, Temporary, Trail, TxnTimestamp, Woken};
 use crate::transaction::{Changes, Plan, Stop};
@@ -13,7 +13,6 @@ use std::sync::Arc;
 use tablestack_engine::{System, Txn};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::FileOp;
-use tablestack_protocol::remnants::is_given;
 use tablestack_protocol::{
     Inode, JobId, LeaseId, PartitionId, Path, SessionId, Since, TaskNumber, TaskRef, Time, path,
 };
@@ -80,12 +79,9 @@ pub struct Attempt<'a, D> {
     pub waits: bool,
     /// Set if its job reuses, and it is a program or a function that has succeeded.
     pub reuse: Option<Reuse<'a>>,
-    /// The first later job that has taken an output of its job for a temporary one. The path keeps no trace of that once
-    /// the output is deleted, so the task may see no later job's output.
-    pub lost_to: Option<JobId>,
-    /// If its job only may have been the loser, the paths at and below which it may see them all the same. Otherwise it may
-    /// not rely on a listing or on a name's absence either.
-    pub spared: Option<&'a [Path]>,
+    pub losses: Vec<Loss<'a>>,
+    /// The paths that its job was given.
+    pub given: &'a [Path],
     /// Whether its lineage is to be recorded.
     pub is_traced: bool,
     /// If its task will be done: the partition of each task that waits for it. They may be about to read its files.
@@ -164,8 +160,8 @@ impl Namespace<'_> {
             has_lineage,
             waits,
             reuse,
-            lost_to,
-            spared,
+            losses,
+            given,
             is_traced,
             dependants,
         } = attempt;
@@ -173,7 +169,7 @@ impl Namespace<'_> {
         let as_of = if txn.format().has::<14>() { 0 } else { txn.ticks() };
         let inputs_stand = self.0.names.cache().holds(&inputs.read_set, as_of)
             && !self.0.names.has_expired(inputs.read_set.oldest_walk)
-            && lost_to.is_none();
+            && losses.is_empty();
         let writer = (job, TaskRef { partition: txn.here(), number: task });
         let validates_all = txn.format().has::<13>();
         let is_observation = move |op: &&FileOp<Content>| validates_all && op.is_observation();
@@ -183,8 +179,7 @@ impl Namespace<'_> {
         let mut invalid = None;
         let planned = self.0.plan(txn, parked, Some(writer), Some(trails), |plan| {
             plan.may_be_partial = !waits && !is_before14;
-            (plan.has_seals, plan.lost_to) = (has_seals, lost_to);
-            plan.has_surely_lost = lost_to.is_some() && spared.is_none();
+            (plan.has_seals, plan.may_have_lost) = (has_seals, !losses.is_empty());
             if is_traced {
                 plan.trace();
             }
@@ -210,8 +205,10 @@ impl Namespace<'_> {
                     _ => Unapplied::Outdated(None),
                 });
             }
-            let suspect = plan.seen_after_loss.iter().find(|path| !is_given(spared.unwrap_or_default(), path));
-            if let (None, Some(path), Some(taker)) = (&invalid, suspect, lost_to) {
+            let suspect = plan.seen_after_loss.iter().find_map(|path| {
+                losses.iter().find(|loss| loss.may_affect(path, given)).map(|loss| (path, loss.taker))
+            });
+            if let (None, Some((path, taker))) = (&invalid, suspect) {
                 invalid = Some(Unapplied::Objection(format!(
                     "it reads {}, which a later job may have changed: job number {} has taken outputs of this job \
                      for temporary ones; submit this job anew",

@@ -100,9 +100,8 @@ impl Scheduler {
                 || pending.spec.messages > 0
                 || part.reuses && part.growth.is_in_use(),
             reuse,
-            lost_to: self.lost_to(lease.job, part.reuses),
-            // A job that only may have lost an output is believed about its inputs.
-            spared: self.lost_to(lease.job, false).is_none().then_some(&part.given[..]),
+            losses: self.losses(lease.job, part.reuses),
+            given: &part.given,
             is_traced: is_traced(cx.txn, pending, finished.outcome.as_ref()),
             dependants: is_done.then(|| pending.dependants_places(format)),
         };

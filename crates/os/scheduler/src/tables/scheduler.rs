@@ -27,7 +27,7 @@ use tablestack_engine::OrBroken;
 use tablestack_protocol::exchange::Worker;
 use tablestack_protocol::jobs::{JobMisuse, JobRefusal, Progress};
 use tablestack_protocol::{
-    JobId, LeaseId, PartitionId, Refusal, SessionId, TaskNumber, Time, WorkerId, ensure,
+    JobId, LeaseId, PartitionId, Path, Refusal, SessionId, TaskNumber, Time, WorkerId, ensure,
 };
 use tablestack_tables::{Shared, Tables, Tree};
 
@@ -97,10 +97,11 @@ pub struct Scheduler {
     #[table(key(job))]
     #[since(12)]
     pub(crate) paused_sweeps: Tree<JobId, ()>,
-    /// The jobs that have taken earlier jobs' outputs for temporary ones, each with the first job that had the output.
-    #[table(key(job, taken_from))]
+    /// The jobs that have taken earlier jobs' outputs for temporary ones, each with the first job that had the outputs,
+    /// and a few paths at or below which they lay.
+    #[table(key(job, taken_from), value(paths))]
     #[since(15)]
-    pub(crate) takeovers: Tree<(JobId, JobId), ()>,
+    pub(crate) takeovers: Tree<(JobId, JobId), Vec<Path>>,
     /// The jobs whose pins the partition has forwarded while partition 0 was down, or whose submission was resumed.
     #[table(key(job))]
     #[since(14)]

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use std::iter::successors;
 use tablestack_files::Temporary;
-use tablestack_protocol::{Format, JobId, Name, PartitionId, Since, TaskNumber, path};
+use tablestack_protocol::{Format, JobId, Name, PartitionId, Path, Since, TaskNumber, path};
 use tablestack_tables::{Row, Tables, Tree};
 
 /// A path that a task declares, after whether the task needs all that lies in it. Moving or deleting counts as reading.
@@ -90,6 +90,12 @@ impl Temporaries {
     /// Of the first ticket in the queue: whether its output has the mark of format 14, and whose it has been.
     pub(crate) fn first_kind(&self) -> (bool, Option<JobId>) {
         self.queued.first().map_or((false, None), |(_, it)| (it.output.is_marked, it.output.taken_from()))
+    }
+
+    /// The outputs of so many tickets from the front of the queue, as far as they are of one kind.
+    pub(crate) fn first_paths(&self, count: usize) -> Vec<Path> {
+        let (kind, outputs) = (self.first_kind(), self.queued.iter().take(count).map(|(_, it)| &it.output));
+        outputs.take_while(|it| (it.is_marked, it.taken_from()) == kind).map(|it| it.path.clone()).collect()
     }
 
     pub(crate) fn has_reads(&self) -> bool {

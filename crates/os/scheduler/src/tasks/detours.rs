@@ -37,8 +37,9 @@ impl Scheduler {
         mut tickets: Vec<Ticket>,
         route: Vec<PartitionId>,
     ) {
-        if let taken_from @ Some(_) = tickets.first().and_then(|ticket| ticket.output.taken_from()) {
-            self.note_takeover(txn, job, taken_from);
+        if let Some(first) = tickets.first().and_then(|ticket| ticket.output.taken_from()) {
+            let outputs = Vec::from_iter(tickets.iter().map(|ticket| ticket.output.path.clone()));
+            self.note_takeover(txn, job, first, &outputs);
             return send_along(txn, &route, job, ring, tickets);
         }
         let others = self.others_with_readers(job);

@@ -71,7 +71,10 @@ impl Scheduler {
             return;
         }
         part.temporaries.is_step_due = false;
-        self.note_takeover(cx.txn, job, taken_from);
+        if let Some(first) = taken_from {
+            let outputs = part.temporaries.first_paths(ROWS_A_STEP);
+            self.note_takeover(cx.txn, job, first, &outputs);
+        }
         let others = if asks_others { self.others_with_readers(job) } else { Vec::new() };
         if !self.count_more_reads(cx.txn, [job].into_iter().chain(others.iter().copied())) {
             let others = Vec::from_iter(others.iter().map(|job| self.parts[job].temporaries.clone()));

@@ -90,9 +90,8 @@ pub(crate) struct Plan<'a, 'p> {
     is_reading: bool,
     /// Whether the input that was read last has replaced an output of the reader's job.
     pub is_overtaken: bool,
-    /// See [`Attempt::lost_to`](crate::Attempt::lost_to).
-    pub lost_to: Option<JobId>,
-    pub has_surely_lost: bool,
+    /// Whether its job has a [`Loss`](crate::Loss).
+    pub may_have_lost: bool,
     /// What the task has seen that the loss may have changed.
     pub seen_after_loss: Vec<String>,
     /// See [`Sealed::may_be_partial`](tablestack_protocol::seals::Sealed::may_be_partial).
@@ -152,8 +151,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             may_walk: false,
             is_reading: false,
             is_overtaken: false,
-            lost_to: None,
-            has_surely_lost: false,
+            may_have_lost: false,
             seen_after_loss: Vec::new(),
             may_be_partial: false,
             steps: 0,
@@ -250,7 +248,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             if let Some((inode, step)) = plan.follow_trail(key.directory, &key.name)
                 && let Some((content, time)) = step.file
                 // A trail does not say who has written the file.
-                && plan.lost_to.is_none()
+                && !plan.may_have_lost
             {
                 plan.changes.read_set.rely_on_walk(inode, step.serial);
                 return Ok((inode, content.clone(), *time));
@@ -283,7 +281,7 @@ impl<'a, 'p> Plan<'a, 'p> {
 
     pub fn add(&mut self, op: &'p FileOp<Content>) {
         if let (true, FileOp::ExpectNames { path, .. } | FileOp::ExpectNothing { path }) =
-            (self.has_surely_lost, op)
+            (self.may_have_lost, op)
         {
             self.seen_after_loss.push(path.to_string());
         }

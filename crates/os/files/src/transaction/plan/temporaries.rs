@@ -131,7 +131,7 @@ impl<'p> Plan<'_, 'p> {
     /// The task has seen this node. It has listed a folder that is watched, which may lack what was lost.
     pub(super) fn note_if_after_loss(&mut self, path: &str, node: &Node) {
         let is_later = || node.is_output() && node.writer().map(|(job, _)| job) > self.job();
-        if self.lost_to.is_some() && (is_later() || self.has_surely_lost && node.watch().is_some()) {
+        if self.may_have_lost && (is_later() || node.watch().is_some()) {
             self.seen_after_loss.push(path.into());
         }
     }
