@@ -11,16 +11,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `far-clock-overlaps-tasks` | If a worker's time is over 10 s ahead of the cluster's, [its tasks' times are estimated](bugs/wrong-clock-mistimes-tasks.md#waiting-in-place-of-guessing), and may overlap. The work does not. |
 | `unguarded-scratch-loses-writes` | Under `--run-as`, `--trust-programs` or Landlock, [a write that the scratch disk loses](lost-scratch-writes.md) is noticed only in the cache and as a hole in an output. A function's own files are never checked. From reading. |
 | `reinstalled-store-serves-alone` | A grown cluster's first store that is bootstrapped again on a wiped machine [serves an empty cluster](bugs/reinstalled-first-store-begins-an-empty-cluster.md) until another store reaches it. |
-| `middle-reuser-lists-a-folder-after-a-takeover` | Of three overlapping runs with `--reuse`, the middle one can merge a folder that lacks [what the last has deleted as temporary](bugs/merge-lacks-a-file-taken-for-temporary.md). From reading. |
-| `slow-file-server-clock-hides-a-change` | If a file server's clock is behind, a worker may cache a file without waiting 20 ms, and miss a second change within one tick of that clock. From reading. |
-| `cleaning-may-save-half-a-folder` | If the scratch folder is cleaned while an output folder is listed, half of it may be saved. From reading. A sound task failed for such a cleaning once in 300. |
-| `repointed-link-gives-later-bytes` | If a link on a shared disk is pointed at a later job's folder, an earlier job's reader gets the later bytes. A reader of a folder of links to its own job's outputs got the old bytes. Each was seen once. |
-| `lineage-misses-a-middle-link` | A read through two links is no descendant of the middle one's URL, and `--downstream` of an S3 folder that a task took as an input names no reader. Each was seen once. |
-| `reuse-misses-maps-on-tmpfs` | `--reuse` keeps the readers of a shared file on tmpfs that was changed through a map, since its times stay. |
 | `installed-hook-lacks-keywords` | In a task, an installed package's hook sees a script's class without its keywords, and [a registry there or in a closure](copying-classes.md) can file it wrongly. |
-| `two-stores-pass-for-two-hosts` | Two stores on one machine, under different names, count as two hosts for a partition's replicas. From reading. |
-| `recovery-renames-read-directories` | An unsafe recovery moved 4 of 12 directories to `/lost+found-*`, though tasks had only read them. Seen twice. |
-| `lost-blocks-show-late` | For about 8 s after a wiped store returns, `blocks.lost` calls its lost volumes sound. |
 
 ## Somebody may get in
 
