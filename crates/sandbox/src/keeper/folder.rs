@@ -63,7 +63,7 @@ impl Private {
     pub fn disk_time(&self) -> Option<DiskTime> {
         let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
         futimens(&self.lock, &Timestamps { last_access: now, last_modification: now }).ok()?;
-        self.lock.metadata().ok().map(|found| (found.ctime(), found.ctime_nsec()))
+        self.lock.metadata().ok().map(|found| (found.mtime(), found.mtime_nsec()))
     }
 }
 

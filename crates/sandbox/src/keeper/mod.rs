@@ -360,11 +360,11 @@ impl Keeper {
             let real_paths = folder.canonicalize().ok().zip(self.folders.working().canonicalize().ok());
             real_paths.is_none_or(|(folder, working)| folder.starts_with(working))
         };
-        // A time beyond the present is from before the clock was set back.
+        // A time beyond the present was set by the program, or before the clock went back.
         let is_later =
             |at: DiskTime| at > ended_at && self.folders.home.disk_time().is_none_or(|now| at <= now);
         let has_changed = |folder: &Path| {
-            folder.metadata().ok().is_none_or(|it| is_later((it.ctime(), it.ctime_nsec()))) && is_own(folder)
+            folder.metadata().ok().is_none_or(|it| is_later((it.mtime(), it.mtime_nsec()))) && is_own(folder)
         };
         match folders.into_iter().any(has_changed) {
             true => Err(cannot(format_args!("read the output {output:?}"))(
