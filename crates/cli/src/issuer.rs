@@ -45,12 +45,8 @@ impl Issuer {
         let text = tablestack_text::read(&path).map_err(|error| unusable(&error.to_string()))?;
         // The parser's full report quotes the file, and so might quote the key.
         let mut issuer: Issuer = toml::from_str(&text).map_err(|error| unusable(error.message()))?;
-        issuer.issued.extend(read_issued(folder).with_context(|| format!("cannot read {ISSUED_FILE}"))?);
+        issuer.issued.extend(read_issued(folder)?);
         Ok(Issuer { folder: folder.into(), ..issuer })
-    }
-
-    pub fn issued(&self) -> impl Iterator<Item = (&str, Credential)> {
-        self.issued.iter().filter_map(|(name, id)| Some((name.as_str(), id.parse().ok()?)))
     }
 
     /// Whether a credential has had this file. To replace that would let it escape `credentials revoke`.
@@ -81,9 +77,18 @@ impl Issuer {
     }
 }
 
-/// Whether `up` or `init` made this folder. The authority itself may have been put in a safe place since.
-pub fn is_clusters_folder(folder: &Path) -> bool {
+/// Whether credentials have been issued in this folder. The authority itself may have been put in a safe place since.
+pub fn has_issued(folder: &Path) -> bool {
     [AUTHORITY_FILE, ISSUED_FILE].iter().any(|file| folder.join(file).exists())
+}
+
+/// What has been issued in this folder, by name. The list needs no authority.
+pub fn issued_in(folder: &Path) -> anyhow::Result<BTreeMap<String, Credential>> {
+    let issued = match has_issued(folder) && !folder.join(AUTHORITY_FILE).exists() {
+        true => read_issued(folder)?,
+        false => Issuer::load(folder)?.issued,
+    };
+    Ok(issued.into_iter().filter_map(|(name, id)| Some((name, id.parse().ok()?))).collect())
 }
 
 /// Has `write` make or replace a credential's file, or the file that it links to.
@@ -117,8 +122,9 @@ pub fn link_to(access_file: &Path) -> Option<PathBuf> {
 }
 
 fn read_issued(folder: &Path) -> anyhow::Result<BTreeMap<String, String>> {
-    match tablestack_text::read(&folder.join(ISSUED_FILE)) {
+    let read = || match tablestack_text::read(&folder.join(ISSUED_FILE)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeMap::new()),
-        text => Ok(toml::from_str(&text?)?),
-    }
+        text => anyhow::Ok(toml::from_str(&text?)?),
+    };
+    read().with_context(|| format!("cannot read {ISSUED_FILE}"))
 }

@@ -4,8 +4,9 @@
 //! folder. A store that finds it beside its own file refuses what it names, and `status` says if the map lacks any.
 //! Each store also keeps a list of its own beside its folder, and revokes again what the map has forgotten.
 
-use crate::block_on;
+use crate::bootstrap::STORE_FILE;
 use crate::global::connect;
+use crate::{block_on, issuer};
 use anyhow::Context;
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -21,6 +22,17 @@ const BETWEEN_TRIES: Duration = Duration::from_secs(1);
 
 /// Each line has a cluster's name and a credential's id.
 const REVOKED_FILE: &str = "revoked";
+
+pub const NAME_THE_FOLDER: &str = "with --dir and the folder that `up` or `init` made; if that is gone, name one with a copy \
+     of its list `revoked`, or with an empty file of that name";
+
+/// Whether the cluster's list belongs in this folder, which was named or else has the access file.
+///
+/// Revoking and restoring must agree on one folder. The authority cannot mark it, since that may be put in a safe place.
+pub fn belongs_in(folder: &Path, is_named: bool) -> bool {
+    [STORE_FILE, REVOKED_FILE].iter().any(|file| folder.join(file).exists())
+        && (is_named || issuer::has_issued(folder))
+}
 
 /// A line that cannot be read is an error, since skipping it would let a revoked credential in.
 pub fn read(folder: &Path, cluster: &str) -> anyhow::Result<BTreeSet<Credential>> {

@@ -5,8 +5,10 @@ use crate::global::ACCESS_FILE;
 use crate::issuer::{self, Issuer};
 use crate::spreading::{silent_holders, unaware_stores};
 use crate::{Exit, Global, OrExit, block_on, output, revoked};
+use anyhow::Context;
 use futures::future::join_all;
 use serde_json::json;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use tablestack_net::{Access, Connector, Credential, Role};
@@ -24,7 +26,7 @@ use tablestack_protocol::{Name, PartitionId};
 /// the data. A holder keeps the bytes of large files.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The folder with authority.toml, which `up` or `init` made [default: that of the access file]
+    /// The folder that `up` or `init` made; to issue, the one with authority.toml [default: that of the access file]
     #[arg(long, global = true)]
     dir: Option<PathBuf>,
     #[command(subcommand)]
@@ -48,7 +50,7 @@ enum Verb {
     List,
     /// Revoke a credential for good, and end its connections
     Revoke {
-        /// Its name; or its id, which needs no authority.toml
+        /// Its name or its id
         credential: String,
     },
 }
@@ -62,8 +64,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         Verb::Issue { role, name, team } => issue(&folder, role, &name, team, global),
         Verb::List => block_on(list(&folder, global)),
         Verb::Revoke { credential } => {
-            let has_list = is_named || issuer::is_clusters_folder(&folder);
-            block_on(revoke(&folder, has_list, find(&folder, &credential)?, global))
+            block_on(revoke(&folder, is_named, find(&folder, &credential, global)?, global))
         }
     }
 }
@@ -92,11 +93,12 @@ fn issue(folder: &Path, role: Role, name: &str, team: Option<Name>, global: &Glo
     if issuer.has_used(&file) {
         return Err(Exit::Usage.because(format!("the name {name} has been used; choose another")));
     }
-    let revoked = revoked::read(folder, issuer.authority.cluster())?;
+    let revoked = known_revocations(folder, issuer.authority.cluster(), global)?;
     let revoked_stores =
         revoked.iter().filter(|it| it.role == Role::Store).map(ToString::to_string).collect();
     let access = if role == Role::Store {
-        let mut store = StoreFile::load(&folder.join(STORE_FILE)).or_exit(Exit::Usage)?;
+        let home = if folder.join(STORE_FILE).exists() { folder.into() } else { global.folder()? };
+        let mut store = StoreFile::load(&home.join(STORE_FILE)).or_exit(Exit::Usage)?;
         store.access = issuer.authority.issue(role, store.access.stores)?;
         store.access.revoked = revoked_stores;
         issuer.record(&file, &store.access)?;
@@ -119,6 +121,22 @@ fn issue(folder: &Path, role: Role, name: &str, team: Option<Name>, global: &Glo
     }
 }
 
+/// A new file names the revoked stores. Beside an authority in a safe place, only the cluster may know them.
+fn known_revocations(folder: &Path, cluster: &str, global: &Global) -> anyhow::Result<BTreeSet<Credential>> {
+    let mut all = revoked::read(folder, cluster)?;
+    if revoked::belongs_in(folder, true) {
+        return Ok(all);
+    }
+    let beside = global.folder()?;
+    all.extend(revoked::read(&beside, cluster)?);
+    if !revoked::belongs_in(&beside, false) {
+        let map = block_on(async { Ok(global.client().await?.read(PartitionId::MAP, GetMap).await?) });
+        let why = "the new file must name the revoked stores, so this needs the cluster, or a copy of its list `revoked`";
+        all.extend(map.context(why)?.revoked);
+    }
+    Ok(all)
+}
+
 async fn join(join: JoinTeam, global: &Global) -> anyhow::Result<()> {
     let client = global.client().await?;
     client.require_format_14()?;
@@ -126,18 +144,27 @@ async fn join(join: JoinTeam, global: &Global) -> anyhow::Result<()> {
     super::team::await_rights(&client, false).await
 }
 
+/// An authority that has been put in a safe place leaves the start of its list beside the access file.
+fn issued(folder: &Path, global: &Global) -> anyhow::Result<BTreeMap<String, Credential>> {
+    let mut all = issuer::issued_in(folder)?;
+    if let Some(beside) = global.folder().ok().filter(|beside| issuer::has_issued(beside)) {
+        all = issuer::issued_in(&beside)?.into_iter().chain(all).collect();
+    }
+    Ok(all)
+}
+
 async fn list(folder: &Path, global: &Global) -> anyhow::Result<()> {
-    let issuer = Issuer::load(folder)?;
-    let listed = revoked::read(folder, issuer.authority.cluster())?;
+    let issued = issued(folder, global)?;
+    let listed = revoked::read(folder, &global.access()?.cluster)?;
     let map = global.client().await?.read(PartitionId::MAP, GetMap).await?;
-    let rows = issuer.issued().map(|(name, credential)| {
+    let rows = issued.into_iter().map(|(name, credential)| {
         let state = match (map.revoked.contains(&credential), listed.contains(&credential)) {
             (true, _) => "revoked",
             (false, true) => "revoke again",
             (false, false) => "valid",
         };
         let team = map.teams.members.get(&credential).map(Name::to_string).unwrap_or_default();
-        [name.into(), credential.role.to_string(), credential.to_string(), state.into(), team]
+        [name, credential.role.to_string(), credential.to_string(), state.into(), team]
     });
     let object = |[name, role, id, state, team]: [String; 5]| {
         let team = Some(team).filter(|team| !team.is_empty());
@@ -149,21 +176,18 @@ async fn list(folder: &Path, global: &Global) -> anyhow::Result<()> {
     }
 }
 
-fn find(folder: &Path, name: &str) -> anyhow::Result<Credential> {
+fn find(folder: &Path, name: &str, global: &Global) -> anyhow::Result<Credential> {
     if let Ok(credential) = name.parse() {
         return Ok(credential);
     }
-    let issuer = Issuer::load(folder)?;
-    let found = issuer.issued().find(|(other, _)| *other == name).map(|(_, credential)| credential);
-    found.ok_or_else(|| {
+    issued(folder, global)?.remove(name).ok_or_else(|| {
         Exit::Usage.because(format!("nothing is named {name}; see `tablestack credentials list`"))
     })
 }
 
-/// `has_list` says that the folder is the cluster's, in which a restore looks for revocations.
 async fn revoke(
     folder: &Path,
-    has_list: bool,
+    is_named: bool,
     credential: Credential,
     global: &Global,
 ) -> anyhow::Result<()> {
@@ -179,10 +203,13 @@ async fn revoke(
     }
     // The list comes first, since the call can take effect though this command is killed or gives up.
     let will_be_taken = access.credential()?.role.may(Right::Administer) && map.revoked.len() < MAX_REVOKED;
-    // If the authority has been put in a safe place, a restore may look in either folder.
-    let beside = Some(global.folder()?).filter(|beside| issuer::is_clusters_folder(beside));
-    let add = |folder: &Path| revoked::add(folder, &access.cluster, credential);
-    let list = || add(folder).and_then(|()| beside.as_deref().map_or(Ok(()), add));
+    let beside = global.folder()?;
+    let folders = [(folder, is_named), (&beside, false)].into_iter();
+    let folders = Vec::from_iter(folders.filter(|&(folder, is_named)| revoked::belongs_in(folder, is_named)));
+    let list = || {
+        anyhow::ensure!(!folders.is_empty(), "{} is not the cluster's folder", folder.display());
+        folders.iter().try_for_each(|(folder, _)| revoked::add(folder, &access.cluster, credential))
+    };
     let listed = will_be_taken.then(list);
     client.call(PartitionId::MAP, Revoke(credential)).await?;
     let listed = listed.unwrap_or_else(list);
@@ -191,13 +218,11 @@ async fn revoke(
     if !unaware.is_empty() {
         tracing::warn!("{} will refuse it only once back in touch with the others", unaware.join(", "));
     }
-    let lack = listed.err().map(|error| format!("{error:#}"));
-    if let Some(why) =
-        lack.or((!has_list).then(|| format!("{} is not the cluster's folder", folder.display())))
-    {
+    if let Err(why) = listed {
         return Err(Exit::Failed.because(format!(
-            "{credential} is revoked, but a restore of an earlier backup would let it in again ({why}); repeat this \
-             command with --dir and the folder that `up` or `init` made"
+            "{credential} is revoked, but a restore of an earlier backup would let it in again ({why:#}); repeat this \
+             command {}",
+            revoked::NAME_THE_FOLDER
         )));
     }
     match global.json {

@@ -3,7 +3,6 @@
 use super::backup::{Bar, on_cluster, report};
 use super::credentials::require_one_cluster;
 use crate::bucket_backups::Staging;
-use crate::issuer::is_clusters_folder;
 use crate::remote::{Remote, url_of};
 use crate::survey::{Health, Survey, roll_call};
 use crate::{Exit, Global, block_on, output, revoked};
@@ -81,11 +80,16 @@ fn revocations(args: &Args, global: &Global, cluster: &str) -> anyhow::Result<BT
         }
         require_one_cluster(named, global)?;
         all.extend(revoked::read(named, cluster)?);
-    } else if !is_clusters_folder(&beside) && !tablestack_backup::has_other_credentials(&args.dir, cluster)? {
+    }
+    let named = args.cluster_folder.as_deref();
+    let has_list =
+        revoked::belongs_in(&beside, false) || named.is_some_and(|it| revoked::belongs_in(it, true));
+    if !has_list && !tablestack_backup::has_other_credentials(&args.dir, cluster)? {
         return Err(Exit::Usage.because(format!(
             "credentials that were revoked since the backup would be let in again, since {} is not the cluster's \
-             folder; add --dir with the folder that `up` or `init` made, or with one that has a copy of its list `revoked`",
-            beside.display()
+             folder; repeat this command {}",
+            named.unwrap_or(&beside).display(),
+            revoked::NAME_THE_FOLDER
         )));
     }
     Ok(all)

@@ -103,7 +103,7 @@ fn an_admin_outside_the_clusters_folder_undoes_no_revocation() {
     let revoke = ["--cluster", &bob, "credentials", "revoke", alice["id"].as_str().unwrap(), "--dir", &home];
     cluster.run(&revoke[..5]).fails(1, "is revoked, but a restore");
     assert!(cluster.list_as_alice().stderr.contains("revoked"));
-    fs::remove_file(cluster.path("bob/revoked")).unwrap();
+    assert!(!fs::exists(cluster.path("bob/revoked")).unwrap());
     cluster.run(&revoke).ok();
 
     // The store's new machine has only its own file.
@@ -150,14 +150,33 @@ fn a_revocation_is_listed_before_it_takes_effect() {
 }
 
 #[test]
-fn a_revocation_from_the_authoritys_safe_place_is_listed_in_the_clusters_folder_too() {
+fn the_authoritys_safe_place_does_not_pass_for_the_clusters_folder() {
     let (cluster, safe) = (Cluster::start(&LONE), tempfile::tempdir().unwrap());
+    let alice = cluster.run(&["credentials", "issue", "submitter", "alice", "--json"]).ok().json();
+    cluster.run(&["credentials", "issue", "admin", "bob"]).ok();
+    let (bob, backup) = (cluster.path("bob/bob.toml"), cluster.path("backup"));
+    fs::create_dir(cluster.path("bob")).unwrap();
+    fs::copy(cluster.path("bob.toml"), &bob).unwrap();
     fs::copy(cluster.path("authority.toml"), safe.path().join("authority.toml")).unwrap();
     fs::remove_file(cluster.path("authority.toml")).unwrap();
-    let credentials = ["credentials", "--dir", safe.path().to_str().unwrap()];
-    let eve = cluster.run(&[&credentials[..], &["issue", "submitter", "eve", "--json"]].concat()).ok().json();
-    cluster.run(&[&credentials[..], &["revoke", "eve"]].concat()).ok();
-    for list in [safe.path().join("revoked"), cluster.path("revoked").into()] {
-        assert!(fs::read_to_string(list).unwrap().contains(eve["id"].as_str().unwrap()));
+    cluster.take_backup();
+    let in_safe = |words: &[&str]| cluster.run(&[words, &["--dir", safe.path().to_str().unwrap()]].concat());
+    let eve = in_safe(&["credentials", "issue", "submitter", "eve", "--json"]).ok().json();
+    let (alice, eve) = (alice["id"].as_str().unwrap(), eve["id"].as_str().unwrap());
+
+    in_safe(&["--cluster", &bob, "credentials", "revoke", "eve"]).fails(1, "is not the cluster's folder");
+    in_safe(&["credentials", "revoke", "eve"]).ok();
+    cluster.run(&["credentials", "revoke", "alice"]).ok();
+    let list = fs::read_to_string(cluster.path("revoked")).unwrap();
+    assert!(list.contains(alice) && list.contains(eve), "{list}");
+    let issued = in_safe(&["credentials", "list"]).ok().stdout;
+    assert!([alice, eve].iter().all(|id| String::from_utf8_lossy(issued.as_ref()).contains(id)));
+    let store = in_safe(&["credentials", "issue", "store", "stolen", "--json"]).ok().json();
+    cluster.run(&["credentials", "revoke", store["id"].as_str().unwrap()]).ok();
+    for (name, admin) in [("first", &cluster.path("access.toml")), ("second", &bob)] {
+        in_safe(&["--cluster", admin, "credentials", "issue", "observer", name]).ok();
+        let file = fs::read_to_string(safe.path().join(format!("{name}.toml"))).unwrap();
+        assert!(file.contains(store["id"].as_str().unwrap()), "{name}");
     }
+    in_safe(&["--cluster", &bob, "restore", &backup]).fails(2, "is not the cluster's folder");
 }
