@@ -217,7 +217,9 @@ impl LocalCluster {
 
     /// Gives the stores that run time to elect their leaders. It does not wait for what needs an operator.
     fn await_leaders(&self, patience: Duration) -> anyhow::Result<()> {
-        let (access, started) = (StoreFile::load(&self.folder.join(STORE_FILE))?.access, Instant::now());
+        let (mut access, started) = (StoreFile::load(&self.folder.join(STORE_FILE))?.access, Instant::now());
+        // The initial stores may have been removed.
+        access.stores.extend(joined::load(&self.folder)?.into_iter().map(|(_, address)| address));
         while started.elapsed() < patience
             && let Ok(survey) = block_on(Survey::take(&access, patience))
         {
