@@ -17,7 +17,7 @@ Partitions heed it from format 15. The refusal is `Expired`, which the driver al
 - A slow link that keeps moving extends a caller's timeout. Its call then expires on the way, so the next gets twice the time that this one took, and the caller waits that out before it gives up.
 - A light call that resumes after 10 s is refused whatever its lifetime. That bounds a killed `fs rm --timeout 3600`, and costs a live caller one round trip.
 
-**What it rests on.** The cluster's clock must advance about as fast as the caller's. It follows a majority of the stores' wall clocks, through outages too. While it is [braked](clients-and-the-clock.md), a call outlives its caller's timeout by the share that the brake takes off.
+**What it rests on.** The cluster's clock must advance about as fast as the caller's. It follows a majority of the stores' wall clocks, through outages too. A call expires early enough for [a braked clock](bugs/late-put-after-a-clock-step.md), and for [a read to show its outcome](bugs/look-misses-a-given-up-change.md).
 
 **What is left.** A caller that is killed has not waited out its deadline, so its call can still take effect until then.
 

@@ -10,9 +10,10 @@ use tablestack_wire::builtin::AwaitAnswer;
 use tablestack_wire::cluster::AnnounceUnsureSave;
 use tablestack_wire::cost::Class;
 use tablestack_wire::frames::{Ask, Wait};
+use tablestack_wire::limits::SETTLING;
 use tablestack_wire::procedure::{Call, CallId, Invocation, Procedure, Read};
 use tablestack_wire::{PartitionId, Refusal, codec};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// How long a leader holds a read that waits. A leader that stalls meanwhile is noticed this much later.
 const LONG_POLL: Duration = Duration::from_secs(1);
@@ -176,9 +177,12 @@ impl Driver {
         errand.is_unsure = !is_sure;
         loop {
             let (began, lifetime) = (Instant::now(), errand.time_left().max(least_lifetime));
+            let (id, acts_within) = (self.new_call_id(), lifetime.saturating_sub(SETTLING).max(lifetime / 2));
             // A lookup undoes nothing, however late it comes.
-            let id =
-                self.new_call_id().lasting(if class == Class::Lookup { Duration::MAX } else { lifetime });
+            let id = id.lasting(match class {
+                Class::Lookup => Duration::MAX,
+                _ => self.clock().reached_within(acts_within).since(id.at),
+            });
             let id = if errand.is_unsure { id.unsure() } else { id };
             note(id);
             let ask = |id| envelope.clone().around(partition, self.invocation(Some(id), &call));
@@ -211,7 +215,9 @@ impl Driver {
             match answer {
                 Err(Error::Refused(refusal @ Refusal::Expired)) => {
                     has_expired = true;
-                    if began.elapsed() >= lifetime {
+                    // A call expires before its lifetime ends here, since the cluster's clock might have been braked.
+                    let has_time = errand.time_left() > self.timeout() / 2;
+                    if began.elapsed() >= if has_time { lifetime / 3 } else { lifetime } {
                         // Only a link that is slow, and keeps moving, leaves time for another try.
                         least_lifetime = 2 * began.elapsed();
                     }
@@ -220,9 +226,11 @@ impl Driver {
                 }
                 // No try can have been acted on, so this is still a new call, and may have a new id.
                 Err(Error::Refused(refusal @ Refusal::Forgotten)) => errand.pause(refusal).await?,
-                // The caller's next change must come after the last moment at which this one can take effect.
-                Err(error @ Error::OutcomeUnknown { .. }) if class != Class::Lookup && has_expired => {
-                    sleep_until(began + id.lifetime().unwrap_or_default()).await;
+                // The caller's next step must come after the last moment at which this one can take effect.
+                Err(error @ Error::OutcomeUnknown { .. })
+                    if class != Class::Lookup && (has_expired || errand.time_left().is_zero()) =>
+                {
+                    sleep(acts_within.saturating_add(SETTLING).saturating_sub(began.elapsed())).await;
                     return Err(error);
                 }
                 answer => return answer,
@@ -539,6 +547,39 @@ mod tests {
     async fn a_call_that_a_leap_of_the_clock_ends_early_is_made_again() {
         for time in [1000, 8000].map(Duration::from_millis) {
             assert_eq!(refusal_of_a_call_that_expires_after(time).await, Refusal::NoBytes);
+        }
+    }
+
+    /// Leads to one store, which tells the id of each call.
+    struct TellsIds(mpsc::UnboundedSender<CallId>);
+
+    impl Network for TellsIds {
+        fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
+            let (status, ids) = (status_of(address), self.0.clone());
+            connection(move |ask| match ask {
+                Ask::Call { invocation, .. } => {
+                    ids.unbounded_send(Opened::new(&invocation.0).unwrap().id.unwrap()).unwrap();
+                    Ok(Bytes::new())
+                }
+                _ => Ok(status.clone()),
+            })
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_has_expired_when_its_caller_gives_up_though_the_clusters_clock_is_braked() {
+        for idle in [0, 80].map(Duration::from_secs) {
+            let ((tell, mut ids), timeout) = (mpsc::unbounded(), Duration::from_secs(32));
+            let options = Options { timeout, seed: 0 };
+            let driver = Driver::connect(Arc::new(TellsIds(tell)), &["store".into()], options).await.unwrap();
+            let heard = Time::default().after(Duration::from_secs(86_400));
+            driver.clock().hear(Stamp { time: heard, ..Stamp::default() }, Instant::now());
+            sleep(idle).await;
+            driver.call(PartitionId(1), NoteEvents(Vec::new())).await.unwrap();
+            let (id, given_up) =
+                (ids.next().await.unwrap(), heard.after((idle + timeout - SETTLING) / 8 * 7));
+            assert!(id.has_expired(Format::CURRENT, given_up));
+            assert!(!id.has_expired(Format::CURRENT, given_up.before(Duration::from_millis(200))));
         }
     }
 

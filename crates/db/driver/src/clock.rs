@@ -27,12 +27,18 @@ pub(crate) struct Clock {
 #[derive(Clone, Copy, Default)]
 struct Reading {
     running: tablestack_wire::Clock,
+    /// The least that the cluster's clock can show, which is if it has been [`braked`] all along.
+    slowest: tablestack_wire::Clock,
     /// A clock that has run ahead of the stores' waits here for them, so that it never goes back.
     paused_at: Time,
     /// The [steady](Clock::steady_stamp) time waits here, even once the clock has been set back.
     given_up: Time,
     /// That of the latest stamp from a store.
     lead_micros: u64,
+}
+
+fn braked(time: Duration) -> Duration {
+    time - time / tablestack_wire::Clock::LOSES_ONE_IN
 }
 
 impl Clock {
@@ -65,6 +71,12 @@ impl Clock {
         }
     }
 
+    /// A time that the cluster's clock is sure to have reached when this much has passed here.
+    pub fn reached_within(&self, time: Duration) -> Time {
+        let time = time.min(Duration::from_secs(u32::MAX.into()));
+        lock(&self.reading).slowest.stamp(braked(self.origin.elapsed() + time)).time
+    }
+
     pub fn epoch(&self) -> Epoch {
         Epoch(self.epoch.0.load(SeqCst))
     }
@@ -72,6 +84,7 @@ impl Clock {
     pub fn hear(&self, stamp: Stamp, now: Instant) {
         let mut reading = lock(&self.reading);
         reading.running.hear(stamp, now - self.origin);
+        reading.slowest.hear(stamp, braked(now - self.origin));
         if stamp.time > Time::default() {
             reading.lead_micros = stamp.lead_micros;
         }
@@ -94,8 +107,9 @@ impl Clock {
         let mut reading = lock(&self.reading);
         let steady = self.steady_stamp_by(*reading).time;
         let given_up = if steady.since(time) <= LONGEST_WAIT { steady } else { Time::default() };
-        *reading =
-            Reading { running: self.running_from(time), paused_at: Time::default(), given_up, ..*reading };
+        let (running, mut slowest) = (self.running_from(time), tablestack_wire::Clock::default());
+        slowest.hear(Stamp { time, ..Stamp::default() }, braked(self.origin.elapsed()));
+        *reading = Reading { running, slowest, paused_at: Time::default(), given_up, ..*reading };
     }
 
     fn running_from(&self, time: Time) -> tablestack_wire::Clock {

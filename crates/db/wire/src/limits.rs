@@ -10,6 +10,9 @@ use std::time::Duration;
 pub const TICK: Duration = Duration::from_millis(100);
 /// Busy leaders log the calls that can wait whenever the cluster's time is a multiple of this.
 pub const GATHER: Duration = Duration::from_micros(12_500);
+/// A read waits for every entry that has been in the log for this long, and a call expires this long before its caller gives
+/// up. So a read that follows shows whether the call has taken effect.
+pub const SETTLING: Duration = Duration::from_secs(1);
 /// A leader forgets the connection of a subscriber that has had no call and no push for this long.
 pub const SUBSCRIPTION: Duration = Duration::from_secs(20);
 

@@ -73,6 +73,10 @@ pub struct Clock {
 }
 
 impl Clock {
+    /// While the cluster's clock is braked, it loses one part in this many. That outweighs any slewing of the monotonic
+    /// clock beneath it: chrony adds at most a twelfth, and Linux allows a tenth.
+    pub const LOSES_ONE_IN: u32 = 8;
+
     pub fn stamp(&self, elapsed: Duration) -> Stamp {
         Stamp { time: self.origin.after(elapsed), epoch: self.epoch, lead_micros: 0 }
     }

@@ -1,10 +1,8 @@
 //! Takes time off a clock that is ahead, without ever setting the clock back.
 
 use std::time::Duration;
+use tablestack_wire::Clock;
 
-/// A braked clock loses one part in this many. That outweighs any slewing of the monotonic clock beneath it: chrony
-/// adds at most a twelfth, and Linux allows a tenth.
-const LOSES_ONE_IN: u64 = 8;
 /// A lead must last this long before it counts, because readings that arrive late look like a lead.
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -26,7 +24,7 @@ impl Brake {
             return self.lost_before;
         }
         let micros = now.as_micros().saturating_sub(self.since.as_micros()) as u64;
-        self.lost_before + self.to_lose.min(Duration::from_micros(micros / LOSES_ONE_IN))
+        self.lost_before + self.to_lose.min(Duration::from_micros(micros / u64::from(Clock::LOSES_ONE_IN)))
     }
 
     /// Says by how much the clock is too far ahead now.

@@ -3,6 +3,8 @@
 //! A read runs only after a majority has confirmed, since it arrived, that this replica still leads. One round of
 //! heartbeats confirms all the reads that have gathered, and no clock is trusted.
 //!
+//! It also waits for entries that have been unsettled for [long](SETTLING), since their callers may have given up.
+//!
 //! A confirmed read may wait, since every later state of the database is at least as fresh. It waits if what it asks for
 //! is not there yet. It also waits for its turn: a few bytes can ask for a megabyte, so each poll makes only so many
 //! bytes of answers.
@@ -16,6 +18,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 use tablestack_engine::{Database, PreparedRead};
 use tablestack_wire::Refusal;
+use tablestack_wire::limits::SETTLING;
 use tablestack_wire::planted::Bug;
 use tablestack_wire::procedure::Invocation;
 
@@ -37,10 +40,33 @@ pub(crate) struct Reads {
     waiting: VecDeque<Reader>,
     /// How far the log had been applied at the last poll.
     applied: u64,
+    ages: Ages,
+}
+
+/// How old the log's last entries may be.
+#[derive(Default)]
+struct Ages {
+    /// The time of the last poll, and the log's end then.
+    seen: (Duration, u64),
+    /// Ends of the log, each with a time before its entries came.
+    young: VecDeque<(Duration, u64)>,
+    last_old: u64,
+}
+
+impl Ages {
+    fn note(&mut self, now: Duration, end: u64) {
+        let (then, old_end) = std::mem::replace(&mut self.seen, (now, end));
+        self.young.extend((end > old_end).then_some((then, end)));
+        while let Some((_, end)) = self.young.pop_front_if(|(at, _)| *at + SETTLING <= now) {
+            self.last_old = end;
+        }
+    }
 }
 
 struct Round {
     readers: Vec<Reader>,
+    /// The last entry that was old when the round began.
+    last_old: u64,
     /// Once a majority has answered: the entry that must be applied first.
     confirmed: Option<u64>,
 }
@@ -79,6 +105,7 @@ impl Reads {
 
     pub fn poll(&mut self, cx: &mut Context, raft: &mut Raft, database: &Database) {
         let changed = std::mem::replace(&mut self.applied, raft.raft_log.applied) != self.applied;
+        self.ages.note(cx.now, raft.raft_log.last_index());
         if changed || cx.beat {
             self.retry(cx);
         }
@@ -99,7 +126,8 @@ impl Reads {
     fn begin_round(&mut self, raft: &mut Raft) {
         self.rounds += 1;
         let confirmed = Bug::ReadWithoutMajority.is_planted().then_some(0);
-        self.round = Some(Round { readers: std::mem::take(&mut self.gathering), confirmed });
+        let readers = std::mem::take(&mut self.gathering);
+        self.round = Some(Round { readers, last_old: self.ages.last_old, confirmed });
         let name = Entry { data: Bytes::copy_from_slice(&self.rounds.to_le_bytes()), ..Default::default() };
         let entries = vec![name].into();
         let _ = raft.step(Message { msg_type: MessageType::MsgReadIndex, entries, ..Default::default() });
@@ -109,7 +137,7 @@ impl Reads {
         let Some(round) = &mut self.round else { return };
         let name = self.rounds.to_le_bytes();
         if let Some(state) = raft.read_states.drain(..).find(|state| state.request_ctx == name) {
-            round.confirmed = Some(state.index);
+            round.confirmed = Some(state.index.max(round.last_old));
         }
         if let Some(round) =
             self.round.take_if(|round| round.confirmed.is_some_and(|index| index <= self.applied))

@@ -93,3 +93,26 @@ fn a_send_without_an_answer_never_arrives_after_the_same_clients_next() {
         assert!(withdrawn > 0, "no send was held up");
     }
 }
+
+#[test]
+fn a_look_after_a_send_has_given_up_on_stalled_disks_is_final() {
+    let stormy = |scenario| Scenario { climate: Climate::Storm, ..with_tcp(scenario) };
+    tell_with(stormy, async |sim, client| {
+        let set_sync =
+            |ms| client.map().members().for_each(|(node, _)| sim.world().store(node).wear.sync_ms = ms);
+        let (hasty, patient) =
+            (client.with_timeout(Duration::from_secs(1)), client.with_timeout(Duration::from_secs(120)));
+        let mut doubts = 0;
+        for mailbox in (0..8).map(|number| format!("box{number}")) {
+            patient.mailbox(&mailbox).post("me", &["first".into()]).await.unwrap();
+            set_sync(5000);
+            let outcome = hasty.mailbox(&mailbox).post("me", &["second".into()]).await;
+            doubts += usize::from(matches!(outcome, Err(Error::OutcomeUnknown { .. })));
+            let seen = words_in(&patient, &mailbox).await;
+            set_sync(2);
+            sleep(Duration::from_secs(15)).await;
+            assert_eq!(words_in(&patient, &mailbox).await, seen);
+        }
+        assert!(doubts >= 4, "{doubts}");
+    });
+}

@@ -1,0 +1,14 @@
+# A command that had given up took effect after a step of the clocks
+
+**Found by** a model that recorded a cluster under faults. `e2210dd9` loses the file even without the step.
+
+**How it showed.** The stores' wall clocks were 10 s fast, and were set right. An `fs put` on a stalled link gave up, and its user saved a newer file. The link then delivered the old call, which replaced that file.
+
+**Cause.** The cluster's clock runs an eighth slow after such a step. The caller counted [its call's lifetime](../calls-have-deadlines.md) by its own clock, and the partition by the braked one.
+
+**Fix.** A client keeps the least time that the cluster's clock can show, which is if it has been braked since the client last heard of it. A call expires at the least time for the moment when its caller gives up.
+Taking an eighth off the lifetime alone would not do: an idle client's clock has run ahead of the braked one, and dates the call.
+
+**Test.** `a_call_has_expired_when_its_caller_gives_up_though_the_clusters_clock_is_braked`, in `driver`.
+
+**Cost.** A call with a timeout of 30 s expires after 25, and is then made anew for the rest. An upload that is parked for so long is written again. After minutes of idleness a client's first call lasts only 0.1 s, so it may take two tries.
