@@ -8,7 +8,7 @@ use crate::{Exit, Global, OrExit, block_on, output, revoked};
 use anyhow::Context;
 use futures::future::join_all;
 use serde_json::json;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use tablestack_net::{Access, Connector, Credential, Role};
@@ -145,10 +145,10 @@ async fn join(join: JoinTeam, global: &Global) -> anyhow::Result<()> {
 }
 
 /// An authority that has been put in a safe place leaves the start of its list beside the access file.
-fn issued(folder: &Path, global: &Global) -> anyhow::Result<BTreeMap<String, Credential>> {
-    let mut all = issuer::issued_in(folder)?;
+fn issued(folder: &Path, global: &Global) -> anyhow::Result<BTreeSet<(String, Credential)>> {
+    let mut all = BTreeSet::from_iter(issuer::issued_in(folder)?);
     if let Some(beside) = global.folder().ok().filter(|beside| issuer::has_issued(beside)) {
-        all = issuer::issued_in(&beside)?.into_iter().chain(all).collect();
+        all.extend(issuer::issued_in(&beside)?);
     }
     Ok(all)
 }
@@ -180,9 +180,12 @@ fn find(folder: &Path, name: &str, global: &Global) -> anyhow::Result<Credential
     if let Ok(credential) = name.parse() {
         return Ok(credential);
     }
-    issued(folder, global)?.remove(name).ok_or_else(|| {
-        Exit::Usage.because(format!("nothing is named {name}; see `tablestack credentials list`"))
-    })
+    let why = match Vec::from_iter(issued(folder, global)?.into_iter().filter(|it| it.0 == name))[..] {
+        [(_, credential)] => return Ok(credential),
+        [] => format!("nothing is named {name}"),
+        _ => format!("two credentials are named {name}, so give an id"),
+    };
+    Err(Exit::Usage.because(format!("{why}; see `tablestack credentials list`")))
 }
 
 async fn revoke(

@@ -171,6 +171,8 @@ fn the_authoritys_safe_place_does_not_pass_for_the_clusters_folder() {
     assert!(list.contains(alice) && list.contains(eve), "{list}");
     let issued = in_safe(&["credentials", "list"]).ok().stdout;
     assert!([alice, eve].iter().all(|id| String::from_utf8_lossy(issued.as_ref()).contains(id)));
+    in_safe(&["credentials", "issue", "observer", "bob"]).ok();
+    in_safe(&["credentials", "revoke", "bob"]).fails(2, "two credentials are named bob");
     let store = in_safe(&["credentials", "issue", "store", "stolen", "--json"]).ok().json();
     cluster.run(&["credentials", "revoke", store["id"].as_str().unwrap()]).ok();
     for (name, admin) in [("first", &cluster.path("access.toml")), ("second", &bob)] {
