@@ -215,13 +215,13 @@ impl Driver {
             match answer {
                 Err(Error::Refused(refusal @ Refusal::Expired)) => {
                     has_expired = true;
+                    errand.note_expiry();
                     // A call expires before its lifetime ends here, since the cluster's clock might have been braked.
                     let has_time = errand.time_left() > self.timeout() / 2;
                     if began.elapsed() >= if has_time { lifetime / 3 } else { lifetime } {
                         // Only a link that is slow, and keeps moving, leaves time for another try.
                         least_lifetime = 2 * began.elapsed();
                     }
-                    errand.end_doubt();
                     errand.pause(refusal).await?
                 }
                 // No try can have been acted on, so this is still a new call, and may have a new id.

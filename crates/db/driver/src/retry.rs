@@ -62,6 +62,8 @@ pub(crate) struct Errand<'a> {
     shown: Shown,
     /// When the first try began, or last made progress.
     started: Instant,
+    /// Whether a try has been long on its way over a link that kept moving.
+    has_crawled: bool,
     backoff: Backoff,
     /// Whether some try may have been logged without our hearing its answer.
     in_doubt: bool,
@@ -91,6 +93,7 @@ impl<'a> Errand<'a> {
             is_lookup: false,
             shown: Shown::default(),
             started: Instant::now(),
+            has_crawled: false,
             backoff: Backoff::default(),
             in_doubt: false,
             stamp: Stamp::default(),
@@ -172,7 +175,7 @@ impl<'a> Errand<'a> {
                         // The last try has come after the call's deadline. The caller wants to know what kept the others out.
                         // A leap of the cluster's clock can end a call long before its caller's time is up.
                         Refusal::Expired if let Some(reason) = pushed_back.take() => {
-                            self.end_doubt();
+                            (self.in_doubt, self.has_crawled) = (false, false);
                             match reason {
                                 Refusal::Full(_) if self.time_left() < LAST_MOMENT => {
                                     return Err(reason.into());
@@ -329,6 +332,7 @@ impl<'a> Errand<'a> {
             let moved_at = link.line.moved_at(place).filter(|_| matches!(repeat, Either::Left(_)));
             if let Some(moved_at) = moved_at.filter(|&at| at > sent_at) {
                 (sent_at, lost_at) = (moved_at, lost_at + (moved_at - sent_at));
+                self.has_crawled = true;
                 // Likewise for tries that are refused.
                 self.started = if self.backoff.has_paused() { self.started } else { moved_at };
             }
@@ -365,9 +369,13 @@ impl<'a> Errand<'a> {
         }
     }
 
-    /// The partition has said that no try so far has taken effect, or ever will.
-    pub fn end_doubt(&mut self) {
+    /// The partition has said that no try so far has taken effect, or ever will. If a slow link is to blame, the call
+    /// begins anew.
+    pub fn note_expiry(&mut self) {
         self.in_doubt = false;
+        if mem::take(&mut self.has_crawled) {
+            (self.started, self.backoff) = (Instant::now(), Backoff::default());
+        }
     }
 
     /// Only a link that keeps moving lets a wait outlast its `patience`. What comes of that wait then has a timeout of its own.

@@ -64,6 +64,8 @@ pub struct State {
     pub is_leaderless: bool,
     /// Nor is any lookup.
     pub refuses_reads: bool,
+    /// So many more calls are refused as expired.
+    pub expiries: u32,
     moods: BTreeMap<u64, Mood>,
     /// The blocks that each holder has, by volume and offset.
     pub copies: BTreeSet<(u64, VolumeId, u32)>,
@@ -213,6 +215,10 @@ impl State {
             (Ask::Put { .. } | Ask::Get { .. }, Mood::Silent) => return None,
             (Ask::Read { .. }, _) if self.refuses_reads => Err(Refusal::NotLeader { leader: None }),
             (Ask::Call { .. }, _) if self.is_leaderless => Err(Refusal::NotLeader { leader: None }),
+            (Ask::Call { .. }, _) if self.expiries > 0 => {
+                self.expiries -= 1;
+                Err(Refusal::Expired)
+            }
             (Ask::Put { .. }, Mood::Full) => Err(Refusal::Full("no room".into())),
             (Ask::Put { volume, .. }, _) if self.closed.contains(&volume) => Err(Refusal::UploadExpired),
             (Ask::Put { volume, blocks, .. }, _) => {

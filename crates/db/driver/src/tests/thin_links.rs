@@ -80,6 +80,18 @@ async fn a_heartbeat_does_not_wait_behind_a_large_call() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_call_that_expires_on_its_way_is_made_anew_whenever_that_happens() {
+    for hundredths in (50..150).step_by(5) {
+        let cluster = Cluster::of_three_stores();
+        let driver = cluster.driver().await.with_timeout(BLOCK_TIME * hundredths / 100);
+        cluster.state().thin = HOLDERS.into();
+        cluster.state().expiries = 3;
+        let outcome = driver.call_with(WORK, TouchUploads { uploads: Vec::new() }, block()).await;
+        assert!(outcome.is_ok(), "{hundredths}: {outcome:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_parked_call_hears_its_answer_behind_a_large_call() {
     let cluster = Cluster::of_three_stores();
     cluster.state().thin = HOLDERS.into();
