@@ -9,7 +9,7 @@ A file that was issued in the safe folder did not name a revoked store. And `rev
 
 **Cause.** The authority marked the cluster's folder, and any `--dir` was believed. So there were two lists.
 
-**Fix.** One function says where the list belongs: in a folder with `store.toml`, or one that has the list already. `revoke` writes it nowhere else, and `restore` refuses without it. Away from the list, `issue` asks the cluster. Names need no authority.
+**Fix.** One function says where the list belongs: in a folder with `store.toml`, or one that has the list already. `revoke` writes it nowhere else, and `restore` refuses without it. Away from the list, `issue` asks the cluster. Names need no authority, and one that both folders have used is refused by `revoke`.
 
 **Test.** `revocations::the_authoritys_safe_place_does_not_pass_for_the_clusters_folder`. It replaces a test that demanded the second list.
 

@@ -219,7 +219,7 @@ impl LocalCluster {
     fn await_leaders(&self, patience: Duration) -> anyhow::Result<()> {
         let (mut access, started) = (StoreFile::load(&self.folder.join(STORE_FILE))?.access, Instant::now());
         // The initial stores may have been removed.
-        access.stores.extend(joined::load(&self.folder)?.into_iter().map(|(_, address)| address));
+        access.stores.extend(joined::load(&self.folder)?.into_values());
         while started.elapsed() < patience
             && let Ok(survey) = block_on(Survey::take(&access, patience))
         {

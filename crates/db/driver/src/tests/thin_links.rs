@@ -86,7 +86,8 @@ async fn a_call_that_expires_on_its_way_is_made_anew_whenever_that_happens() {
         let driver = cluster.driver().await.with_timeout(BLOCK_TIME * hundredths / 100);
         cluster.state().thin = HOLDERS.into();
         cluster.state().expiries = 3;
-        let outcome = driver.call_with(WORK, TouchUploads { uploads: Vec::new() }, block()).await;
+        let touch = TouchUploads { uploads: Vec::new() };
+        let outcome = driver.call_noting_id(WORK, touch, block(), |_| {}).await;
         assert!(outcome.is_ok(), "{hundredths}: {outcome:?}");
     }
 }
