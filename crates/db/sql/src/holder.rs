@@ -71,6 +71,8 @@ pub struct Holder {
     epochs: Arc<Epochs>,
     dialer: Dialer,
     context: Arc<TaskContext>,
+    /// The stores' own queries enforce ceilings, so no client may take their memory.
+    stores_context: Arc<TaskContext>,
     threads: Handle,
     gate: Gate,
     pub farewell: Farewell,
@@ -84,10 +86,11 @@ pub struct Holder {
 }
 
 impl Holder {
-    pub fn new(engine: &Engine, threads: Handle, gate: Gate, cluster: Cluster) -> Holder {
-        Holder {
+    pub fn new(engine: &Engine, threads: Handle, gate: Gate, cluster: Cluster) -> Result<Holder> {
+        Ok(Holder {
             catalog: engine.catalog,
             context: engine.context(),
+            stores_context: engine.context_apart(cluster.limits.store_memory_bytes)?,
             threads,
             gate,
             farewell: Farewell::default(),
@@ -97,7 +100,7 @@ impl Holder {
             dialer: cluster.dialer().clone(),
             epochs: Arc::new(Epochs::new(cluster)),
             held: Mutex::default(),
-        }
+        })
     }
 
     pub async fn serve(
@@ -122,6 +125,7 @@ impl Holder {
                 return connection.writer.send(&Reply::Failed(Error::OutOfFiles(full.to_string()))).await;
             }
         };
+        let context = if role == Role::Store { &self.stores_context } else { &self.context };
         let mut holding = None;
         loop {
             let epoch = match request {
@@ -132,7 +136,7 @@ impl Holder {
                 _ => None,
             };
             let mut too_costly = pin!(self.too_costly(epoch, snapshots));
-            let begun = self.begin(request, snapshots, &mut holding).await;
+            let begun = self.begin(request, context, snapshots, &mut holding).await;
             if files.are_scarce() && !matches!(begun, Ok(Begun::Silent)) {
                 connection.writer.send(&Reply::HangUpAfterwards).await?;
             }
@@ -199,6 +203,7 @@ impl Holder {
     async fn begin(
         &self,
         request: Request,
+        context: &Arc<TaskContext>,
         snapshots: &dyn Snapshots,
         holding: &mut Holding,
     ) -> Result<Begun, Refusal> {
@@ -233,19 +238,23 @@ impl Holder {
                 return Ok(Begun::Answer(answer));
             }
             Request::Ask { epoch, partition, question } => {
-                self.answer(question, self.held(epoch, partition)?)
+                self.answer(question, self.held(epoch, partition)?, context.clone())
             }
             Request::Run { epoch, partition, plan, given } => {
                 let local = Local { catalog: self.catalog, snapshot: self.held(epoch, partition)?, given };
-                let context = self.context.clone();
+                let context = context.clone();
                 async move { run_fragment(&plan, local, context) }.try_flatten_stream().boxed()
             }
         }))
     }
 
-    fn answer(&self, question: Asked, snapshot: Arc<Database>) -> BoxStream<'static, Result<Bytes>> {
+    fn answer(
+        &self,
+        question: Asked,
+        snapshot: Arc<Database>,
+        context: Arc<TaskContext>,
+    ) -> BoxStream<'static, Result<Bytes>> {
         let catalog = self.catalog;
-        let context = self.context.clone();
         let answer = move || {
             let answer = catalog.answer(&question, &snapshot, &Allowance::new(&context))?;
             Ok(counted(answer, &context)?)

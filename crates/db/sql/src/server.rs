@@ -88,7 +88,8 @@ impl Server {
             threads.handle().clone(),
             gate.clone(),
             Cluster::new(&access, node, &map, limits)?,
-        );
+        )
+        .map_err(io::Error::other)?;
         let pool = Pool::new(Setup { access: access.clone(), node, map, limits })?;
         let relay = Arc::new(Relay::new(pool, limits.timeout, holder.farewell.clone()));
         let port = Port::new(&access, gate.clone(), relay.clone())?;

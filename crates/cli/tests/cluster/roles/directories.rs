@@ -382,7 +382,6 @@ fn a_teams_large_tree_is_counted_in_little_memory_and_lifts_no_ceiling() {
     cluster.run(&["team", "set", "speech", "--directory=/speech"]).ok();
     let mut session = cluster.session();
     assert_eq!(session.query("select bytes from teams where team = 'speech'"), "200");
-    // From here on the store counts too, in the memory that all queries share.
     cluster.run(&["team", "set", "speech", "--bytes=1T"]).ok();
 
     grow("row", |n, k| format!("/speech/row/{n}-{k}/done"));
@@ -390,6 +389,33 @@ fn a_teams_large_tree_is_counted_in_little_memory_and_lifts_no_ceiling() {
     session.await_rows("select team from teams where is_full order by 1", "speech\nvision");
     let why = "select distinct subject from events where kind = 'team_full' and detail like '%too many directories%'";
     session.await_rows(why, "speech");
+}
+
+#[test]
+fn a_teams_bytes_are_counted_while_open_cursors_have_all_the_memory_of_queries() {
+    let flags = ["--stores=1", "--partitions=1", "--workers=1", "--sql-memory=24M", "--sql-timeout=1000"];
+    let cluster = Cluster::with_teams(&flags);
+    let writes =
+        |n| Vec::from_iter((0..1000).map(|k| json!({"path": format!("/speech/{n}-{k}/done"), "bytes": 1})));
+    let tasks = (0..20).map(|n| json!({"id": format!("{n}"), "sim": {"writes": writes(n)}}));
+    cluster.with_job("run", "tree", tasks).ok();
+    cluster.run(&["team", "set", "speech", "--directory=/speech"]).ok();
+    cluster.kill(&["worker-1"]);
+    cluster
+        .with_job("submit", "wide", (0..100_000).map(|n| json!({"id": format!("{n:0200}"), "sim": {}})))
+        .ok();
+
+    let (mut session, mut idle) = (cluster.session(), Vec::new());
+    let count = "select bytes from teams where team = 'speech'";
+    assert_eq!(session.query(count), "20000");
+    eventually("a client's count is crowded out", || {
+        let mut other = cluster.session();
+        let opened = other.try_query("begin; declare c cursor for select id from tasks; fetch 1 from c");
+        idle.extend(opened.map(|_| other));
+        session.try_query(count).is_err_and(|error| error.to_string().contains("--sql-memory"))
+    });
+    cluster.run(&["team", "set", "speech", "--bytes=1K"]).ok();
+    session.await_rows("select detail from events where kind = 'team_full'", "/speech has 20000 bytes");
 }
 
 #[test]

@@ -36,7 +36,7 @@ use crate::view::{PUBLIC, SYS};
 use crate::visiting::visit_relations;
 use datafusion::catalog::{CatalogProvider, MemoryCatalogProvider, MemorySchemaProvider, SchemaProvider};
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
-use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStateBuilder, TaskContext};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::Analyzer;
@@ -54,17 +54,21 @@ pub struct Engine {
     state: SessionState,
 }
 
+fn runtime(memory_bytes: usize) -> Result<Arc<RuntimeEnv>> {
+    let runtime = RuntimeEnvBuilder::new()
+        .with_memory_pool(Arc::new(memory::Memory::new(memory_bytes)))
+        .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled));
+    Ok(runtime.build_arc()?)
+}
+
 impl Engine {
     pub fn new(catalog: &'static Catalog, memory_bytes: usize) -> Result<Engine> {
-        let runtime = RuntimeEnvBuilder::new()
-            .with_memory_pool(Arc::new(memory::Memory::new(memory_bytes)))
-            .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled));
         let mut analysis = Analyzer::new().rules;
         analysis.insert(0, Arc::new(dependent::Unnest));
         analysis.insert(1, Arc::new(subqueries::Prepare));
         let state = SessionStateBuilder::new_with_default_features()
             .with_config(configuration()?)
-            .with_runtime_env(runtime.build_arc()?)
+            .with_runtime_env(runtime(memory_bytes)?)
             .with_query_planner(Arc::new(dependent::Planner))
             .with_analyzer_rules(analysis)
             .with_optimizer_rules(rewriting::rules())
@@ -77,6 +81,11 @@ impl Engine {
     /// What another store's fragments run in.
     pub fn context(&self) -> Arc<TaskContext> {
         self.state.task_ctx()
+    }
+
+    /// Likewise, with memory of its own.
+    pub fn context_apart(&self, memory_bytes: usize) -> Result<Arc<TaskContext>> {
+        Ok(Arc::new(TaskContext::from(&self.state).with_runtime(runtime(memory_bytes)?)))
     }
 
     /// Resolves names and types. This reads no partition.

@@ -14,6 +14,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::thread::{self, Thread};
 use std::time::Duration;
 use std::{fs, io};
+use tablestack_wire::roles::Role;
 use tokio::net::UnixStream;
 use tokio::time::timeout;
 
@@ -49,6 +50,8 @@ pub struct Runner {
 struct Process {
     child: Mutex<Child>,
     is_idle: AtomicBool,
+    /// Whether its session is the store's own. Those are weighed apart, so that no client can crowd them out.
+    is_own: AtomicBool,
     was_too_large: AtomicBool,
 }
 
@@ -67,6 +70,7 @@ impl Pool {
             Some(runner) => runner,
             None => self.start().await?,
         };
+        runner.process.is_own.store(greeting.caller.role == Role::Store, SeqCst);
         runner.process.is_idle.store(false, SeqCst);
         self.watcher.unpark();
         let mut socket = asynchronous(net::UnixStream::connect_addr(&runner.address)?)?;
@@ -104,7 +108,12 @@ impl Pool {
             .stdin(OwnedFd::from(its_control))
             .stdout(OwnedFd::from(net::UnixListener::bind_addr(&address)?))
             .spawn()?;
-        let process = Process { child: child.into(), is_idle: true.into(), was_too_large: false.into() };
+        let process = Process {
+            child: child.into(),
+            is_idle: true.into(),
+            is_own: false.into(),
+            was_too_large: false.into(),
+        };
         let process = Arc::new(process);
         lock(&self.processes).push(process.clone());
         let mut runner = Runner { process, address, control: asynchronous(control)?, ending: None };
@@ -177,15 +186,20 @@ fn watch(processes: &Weak<Mutex<Vec<Arc<Process>>>>, limit: u64) {
         };
         busy.retain(|process| !process.is_idle.load(SeqCst));
         let spared = busy.iter().filter(|process| !process.was_too_large.load(SeqCst));
-        let sizes: Vec<_> = spared.filter_map(|process| Some((process.excess()?, process))).collect();
-        if sizes.iter().map(|(bytes, _)| bytes).sum::<u64>() > limit
-            && let Some((bytes, largest)) = sizes.iter().max_by_key(|(bytes, _)| *bytes)
-        {
-            largest.was_too_large.store(true, SeqCst);
-            largest.kill();
-            tracing::warn!(bytes, limit, "ended an SQL session that used too much memory");
-        }
+        let (own, clients): (Vec<_>, _) = spared.partition(|process| process.is_own.load(SeqCst));
+        [own, clients].iter().for_each(|group| keep_within(limit, group));
         if busy.is_empty() { thread::park() } else { thread::sleep(WEIGH_EVERY) }
+    }
+}
+
+fn keep_within(limit: u64, processes: &[&Arc<Process>]) {
+    let sizes: Vec<_> = processes.iter().filter_map(|process| Some((process.excess()?, process))).collect();
+    if sizes.iter().map(|(bytes, _)| bytes).sum::<u64>() > limit
+        && let Some((bytes, largest)) = sizes.iter().max_by_key(|(bytes, _)| *bytes)
+    {
+        largest.was_too_large.store(true, SeqCst);
+        largest.kill();
+        tracing::warn!(bytes, limit, "ended an SQL session that used too much memory");
     }
 }
 
