@@ -37,20 +37,29 @@ struct World {
     delivered: BTreeMap<(usize, usize), u64>,
     room: Option<Room>,
     tasks_run: usize,
+    /// The size of the argument that each task stores for its children, if it has one of its own.
+    argument_bytes: Option<u32>,
 }
 
 impl World {
     fn new() -> World {
         let map = ClusterMap::bootstrap(vec![Store::new(NodeId(1), "nowhere", "")], 1, PARTITIONS as u16, 0);
         let databases = map.partitions.keys().map(|&id| Database::new(&OS, id, map.clone())).collect();
-        World { databases, calls: 0, delivered: BTreeMap::new(), room: None, tasks_run: 0 }
+        World {
+            databases,
+            calls: 0,
+            delivered: BTreeMap::new(),
+            room: None,
+            tasks_run: 0,
+            argument_bytes: None,
+        }
     }
 
     fn call(&mut self, at: usize, call: impl Into<Call>) -> Answer {
         let (database, call) = (&mut self.databases[at], call.into());
         self.calls += 1;
         let id = call.needs_id.then_some(CallId { at: Time(0), nonce: self.calls.into() });
-        let mut blob = Extent { len: 1, ..Extent::default() };
+        let mut blob = Extent { len: self.argument_bytes.unwrap_or(1), ..Extent::default() };
         blob.address.offset = self.calls;
         database.begin(Header { room: self.room, format: Format::CURRENT, ..Header::default() });
         let answer = database.call(&call.encode(id), Some(blob));
@@ -100,8 +109,15 @@ impl World {
         };
         self.call(at, exchange(Some(opening), false, Vec::new())).unwrap();
         let assignments = self.databases[at].os().scheduler.assignments(session, 0);
-        let reports: Vec<_> =
+        let mut reports: Vec<_> =
             assignments.iter().flat_map(|assignments| &assignments.assignments).map(spawn_two).collect();
+        if let Some(len) = self.argument_bytes
+            && let Some(yields) = reports.first_mut().and_then(|it| it.effects.yields.as_mut())
+        {
+            let content = NewContent::InBlob { offset: 0, len, checksum: 0 };
+            let body = Body::Stored(Encrypted::new(content, ContentKey([1; 16])));
+            yields.additions.constants = vec![(ConstantId(u128::from(self.calls).to_le_bytes()), body)];
+        }
         self.tasks_run += reports.len();
         for _ in 0..2 {
             let _ = self.call(at, exchange(None, true, reports.clone()));
@@ -261,4 +277,28 @@ fn a_runaway_on_a_small_disk_fails_at_once_on_all_its_partitions() {
     assert_eq!(world.job().state, JobState::Failed);
     // Each partition judges when the next spawned task comes to it.
     assert!(world.tasks_run < tasks_run + 2 * PARTITIONS, "{tasks_run} {}", world.tasks_run);
+}
+
+#[test]
+fn the_arguments_of_spawned_tasks_count_towards_a_runaway() {
+    let end = |argument_bytes| {
+        let mut world = World::new();
+        let ample = 1 << 30;
+        world.room =
+            Some(Room { now: ample, assured: ample, disk_is_short: false, disk_left: Some(100_000) });
+        world.argument_bytes = Some(argument_bytes);
+        world
+            .call(0, BeginJob { name: "job".into(), key: Default::default(), user: None, reuses: false })
+            .unwrap();
+        world.deliver_all();
+        let additions = Additions { constants: Vec::new(), tasks: vec![task("/", None)] };
+        world.call(1, Grow { job: JOB, additions }).unwrap();
+        world.call(0, CloseJob { job: JOB }).unwrap();
+        for _ in 0..200 {
+            world.deliver_all();
+            (1..=PARTITIONS).for_each(|at| world.work(at));
+        }
+        world.job().state
+    };
+    assert_eq!([end(1), end(30_000)], [JobState::Done, JobState::Failed]);
 }

@@ -24,7 +24,7 @@ pub struct Growth {
     pub(crate) jammed: Option<Name>,
     /// Whether the part starts no task, because one of the job's partitions is congested or that mailbox is jammed.
     pub(crate) held_back: bool,
-    /// The size of all the tasks that have been added here.
+    /// The size of all the tasks that have been added here, with the constants that tasks have added.
     #[since(15)]
     pub(crate) added_bytes: u64,
     /// While its unfinished tasks take over half as much of a store's disk as is left: the least that they have taken.

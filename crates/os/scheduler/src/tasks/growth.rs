@@ -54,6 +54,15 @@ impl Shares {
     }
 }
 
+/// What a constant takes of the stores' disks, in bytes of rows. No checkpoint copies what lies outside its row.
+fn weight_on_stores(system: &System, body: &Body) -> u64 {
+    match body.stored() {
+        None => body.size(),
+        Some(Content::Large(_)) if system.holders.has_separate() => 0,
+        Some(content) => content.size() / COPIES,
+    }
+}
+
 /// The partition has no more task numbers for a job.
 pub(crate) struct OutOfNumbers;
 
@@ -139,6 +148,9 @@ impl PartMut<'_> {
             self.growth.added_bytes += additions.tasks.iter().map(|task| task.bytes() as u64).sum::<u64>();
         }
         for (id, body) in additions.constants {
+            if are_spawned && txn.format().has::<15>() && !self.growth.values.contains(&Kept::Constant(id)) {
+                self.growth.added_bytes += weight_on_stores(txn, &body);
+            }
             self.keep(txn, Kept::Constant(id), body);
         }
         let has_spawn = are_spawned && !additions.tasks.is_empty() && txn.format().has::<15>();

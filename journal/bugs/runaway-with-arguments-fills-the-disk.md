@@ -1,0 +1,13 @@
+# A runaway with large arguments was never failed
+
+**Found by** a model that tested `da5e6f05`.
+
+**How it showed.** A function spawned without end, with an argument of 5,000 bytes or more for each child. The store filled in 8 to 13 s, and no other job ran.
+
+**Cause.** Such an argument is one of the job's constants, and [the rule for runaways](runaway-on-a-small-disk-stops-all-jobs.md) counted only the tasks' rows.
+
+**Fix.** The constants that tasks add count too. One that lies outside its row counts once, since no checkpoint copies it. A large one does not count if there are separate holders, which take it instead of the stores.
+
+**Test.** `the_arguments_of_spawned_tasks_count_towards_a_runaway`. The tester's script passed with 5,000 and 70,000 bytes.
+
+**Cost.** A sound job is failed too if the arguments of its unfinished, spawned tasks take over half of the disk that it had. A runaway with large arguments can still fill separate holders.
