@@ -10,6 +10,6 @@
 
 **Test.** `a_runaway_on_a_small_disk_fails_at_once_on_all_its_partitions`.
 
-**What is left.** On a debug build the script passed 3 of 3 times with 176 MiB, and 2 of 2 with 106. [With 56 the store still fills](open/failed-runaway-fills-a-nearly-full-disk.md).
+**What is left.** On a debug build the script passed 3 of 3 times with 176 MiB, and 2 of 2 with 106. [With 56 the store stayed short, for another reason](failed-runaway-fills-a-nearly-full-disk.md).
 
 **Cost.** A sound job that fans out may use less of a small disk than before. From format 15 a share says whether its tasks were spawned. A runaway that meets a full disk before it has grown by that quarter is stopped with all others, and fails once there is room again.

@@ -48,11 +48,15 @@ impl Cramped {
     }
 
     fn replace_with(cluster: &Cluster, number: usize, mib: usize, flag: &str) -> Cramped {
+        Cramped::with_reserve(cluster, number, mib, RESERVE_MIB, flag)
+    }
+
+    fn with_reserve(cluster: &Cluster, number: usize, mib: usize, reserve_mib: usize, flag: &str) -> Cramped {
         cluster.kill(&[&format!("store-{number}")]);
         let (data, config) = (cluster.path("cramped"), cluster.path("store.toml"));
         fs::create_dir(&data).unwrap();
         let flags = format!(
-            "--node={number} --replica-threads=1 --disk-reserve={RESERVE_MIB}M {CHECKPOINT_OFTEN} {DEAD_SOON} {flag}"
+            "--node={number} --replica-threads=1 --disk-reserve={reserve_mib}M {CHECKPOINT_OFTEN} {DEAD_SOON} {flag}"
         );
         let script = format!(
             "mount -t tmpfs -o size={mib}m,nr_inodes={INODES} none $1 && exec $0 store --data $1 --config $2 {flags}"
@@ -85,6 +89,22 @@ fn replicas(cluster: &Cluster, partition: usize) -> Vec<String> {
     let replicas =
         cluster.status()["partitions"][partition]["replicas"].as_array().cloned().unwrap_or_default();
     replicas.iter().map(|replica| replica["node"].as_str().unwrap().into()).collect()
+}
+
+#[test]
+fn a_store_that_has_its_reserve_again_takes_new_work_however_little_it_has_beyond() {
+    if !can_mount() {
+        return;
+    }
+    let cluster = Cluster::start(&SMALL);
+    // To end at once, a shortage needs 128 MiB beyond this reserve, which the disk never has.
+    let cramped = Cramped::with_reserve(&cluster, 3, 4096 + 100, 4096, "");
+    let put = || cluster.run_with_input(&["fs", "put", "-", "/new", "--force", "--timeout=2"], b"bytes");
+    fs::write(cramped.data.join("ballast"), vec![1; 110 * MIB]).unwrap();
+    eventually("new work is refused", || put().stderr.contains("free disk"));
+    fs::remove_file(cramped.data.join("ballast")).unwrap();
+    eventually("the shortage has ended", || cluster.log("cramped").contains("taking new work again"));
+    cluster.put("/later", b"bytes");
 }
 
 #[test]

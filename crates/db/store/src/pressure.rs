@@ -28,6 +28,8 @@ const ASSURED_DIVISOR: u64 = 8;
 const SMALL_CHECKPOINT: f64 = 0.125;
 /// A shortage lasts until there is this much more room than when it began, so that it does not flap.
 const MARGIN: f64 = 1.0 / 32.0;
+/// A disk that has had its reserve for this long needs no margin. Nothing may ever free more of it.
+const DISK_MARGIN_LASTS: Duration = Duration::from_secs(5);
 /// The least that the allocator gives back. Its own choice is a huge page, few of which ever fall empty.
 const PURGE_KIB: i64 = 64;
 /// How long the allocator keeps free memory. Buffers and frozen pages come and go all the time, and taking their memory
@@ -45,12 +47,18 @@ pub async fn watch(node: Arc<Node>) {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     let (mut before, mut room_before, mut purged_at) = (Vec::new(), None, Instant::now());
     let (mut declined_before, mut unused_for_before) = (BTreeSet::new(), Duration::MAX);
+    let mut lacked_disk_at = Instant::now();
     loop {
         let disk_bytes = disk_size(&node.settings.data);
         *node.disk_bytes.lock() = disk_bytes.map(|size| size.saturating_sub(node.settings.disk_reserve));
         node.holding.holder.set_reserve(holders_reserve(&node));
         let spare_disk = spare_disk(&node);
-        let shortages = shortages(&node.settings, reserve(&node), spare_disk, &before);
+        if spare_disk.is_some_and(|spare| spare < node.settings.disk_reserve) {
+            lacked_disk_at = Instant::now();
+        }
+        let mut lingering = Vec::<Shortage>::clone(&before);
+        lingering.retain(|it| !it.is_of_disk() || lacked_disk_at.elapsed() < DISK_MARGIN_LASTS);
+        let shortages = shortages(&node.settings, reserve(&node), spare_disk, &lingering);
         let now = shortages.iter().copied().max();
         if shortages != before {
             match now {
