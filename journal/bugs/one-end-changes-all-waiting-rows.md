@@ -9,4 +9,6 @@ The stores refused new work meanwhile, the tasks went on, and within a minute th
 **Likely cause**, from reading. A night's first tasks have followers on every page, so their ends change nearly all pages within seconds. A changed page is packed at once,
 but it can be evicted only after a checkpoint. Nothing slows a partition's messages to the pace of its checkpoints.
 
+**Narrowed.** [A nearly full store now packs sooner, and takes checkpoints as its pages change](sweeps-pack-what-every-entry-needs.md). Released nights then stayed under their limit, but this case, with its dead store, has not run again.
+
 **What helps.** `tablestack run` submits only a little ahead of the workers, so few tasks wait.

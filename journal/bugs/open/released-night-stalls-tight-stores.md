@@ -10,7 +10,6 @@ When millions of saved tasks wait behind one that ends, stores at their memory l
 
 Its control has not been run.
 
-**Likely cause.** All roots become ready at once, and the stores reach their limit within three seconds. A shortage's sweep then packs every page, the busy ones too: a store fell from 1,544 to 852 MiB, and the longest write came in those seconds.
-That repeats for as long as the night lasts. The two work threads were 65 to 80% busy, and their profile is led by allocation, copies and compression. A task cost the stores 144 to 160 µs, against 45 to 50 in a night that is saved as it runs.
+**Not fixed** wholly. [Four causes are mended](../sweeps-pack-what-every-entry-needs.md). Four million tasks under 1000M then had no write over 1.2 s, and no rerun. But two million under 500M had a write of 2.2 s, on six cores of a crowded machine. The six million have not run again.
 
-**Not fixed.** No code was tried. A sweep might spare the pages that were used since the last one, unless the shortage is severe.
+**What is left.** A thread's entries take turns, two full ones for each of eight replicas, and an entry whose rows have just become dear takes 50 to 100 ms before the next is eased.

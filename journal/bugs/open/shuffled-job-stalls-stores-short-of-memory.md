@@ -13,3 +13,5 @@ A job of a million tasks in random order stalls stores that have `--memory-limit
 **Not fixed** as far as its script shows. **Narrowed.** [Entries now get shorter while their rows are dear](../../toil.md). At a load of about 60 on 32 cores, and on 12 cores at a high priority, nothing ran again in 50 and 33 s. At loads of 92 and 114, 16 and 41 programs did. No control was run at those loads. At a load of 30 to 60 the whole script passed, with stores of up to 532 MiB.
 
 A debug build at a load of 230 still had 64 reruns if it [sent no deltas in a severe shortage](../wide-senders-double-a-stores-memory.md), and 80 if it did.
+
+Since then, [sweeps begin sooner and spare the sessions](../sweeps-pack-what-every-entry-needs.md).

@@ -157,6 +157,11 @@ impl Context {
         self.room.is_some_and(|room| room.now / 2 < room.assured)
     }
 
+    /// Whether about three quarters of the memory limit are in use, though all saved rows are being evicted.
+    pub fn is_memory_nearly_full(&self) -> bool {
+        self.evict_after.is_zero() && self.room.is_some_and(|room| room.now / 3 < room.assured / 2)
+    }
+
     /// All the store's replicas together keep no more entries in memory than one large transaction is assured of.
     pub fn tail_bytes(&self) -> usize {
         let share = self.room.map_or(u64::MAX, |room| room.assured / self.replicas_held.max(1) as u64);

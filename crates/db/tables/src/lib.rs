@@ -16,7 +16,8 @@
 //!
 //! The modules, from the bottom up:
 //!
-//! - `checkpoint` is where pages go and come from, `pieces` encodes them, and `unpacking` counts what decoding takes.
+//! - `checkpoint` is where pages go and come from, `pieces` encodes them, `unpacking` counts what decoding takes, and
+//!   `usage` tells which are busy.
 //! - `page` is one page. `delta`, `sample` and `sweep` each visit pages, and `persist` is how a table offers them its own.
 //! - `branch` is a run of pages that is evicted as one. `spool` and `memory_pages` are ways to load such runs.
 //! - `swelling` bounds the unpacking, and `portion` divides a table among readers.
@@ -48,6 +49,7 @@ mod swelling;
 mod table;
 mod tree;
 mod unpacking;
+mod usage;
 pub mod warm;
 
 pub use any::{AnyTables, digest};
@@ -73,6 +75,7 @@ pub use tablestack_derive::{FrozenTables, Tables};
 pub use tablestack_schema::{self as schema, Cell, Column, Kind, Row};
 pub use tree::{Tree, Window};
 pub use unpacking::weigh_unpacking;
+pub use usage::Sparing;
 
 /// What the derived code names.
 #[doc(hidden)]

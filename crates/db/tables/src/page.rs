@@ -15,6 +15,7 @@ use crate::pieces::{
     decompress, encoded_len, first_piece, is_in_force, load_value, pack, save_value, unpack,
 };
 use crate::unpacking::note_unpacked;
+use crate::usage::Usage;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Serialize, Serializer};
@@ -39,6 +40,7 @@ struct Shared<T> {
     packed: Option<Packed<T>>,
     /// Snapshots share this with the live table, so saving a snapshot sets it for both.
     elsewhere: Mutex<Elsewhere>,
+    usage: Usage,
 }
 
 #[derive(Debug)]
@@ -90,6 +92,16 @@ impl Elsewhere {
 impl<T> Page<T> {
     pub fn new(rows: Vec<T>) -> Self {
         Page(Arc::new(Shared::new(rows.into(), Elsewhere::Nowhere)))
+    }
+
+    pub fn usage(&self) -> &Usage {
+        &self.0.usage
+    }
+
+    /// This new page takes the place of `other`.
+    pub fn used_like(self, other: &Self) -> Self {
+        self.0.usage.take_over(&other.0.usage);
+        self
     }
 
     /// Whether these are one page, which neither table has changed since one was cloned from the other.
@@ -157,6 +169,7 @@ impl<T: Clone> Page<T> {
         if !Arc::get_mut(&mut self.0).is_some_and(Shared::is_only_copy) {
             self.make_only_copy();
         }
+        self.0.usage.note();
         let rows = Arc::get_mut(&mut self.0).and_then(|shared| shared.rows.get_mut());
         rows.expect("it is unshared and unpacked")
     }
@@ -166,7 +179,7 @@ impl<T: Clone> Page<T> {
     fn make_only_copy(&mut self) {
         if self.0.rows.get().is_none() {
             // A snapshot that shares the old page keeps it packed.
-            *self = Page::new(self.0.unpack());
+            *self = Page::new(self.0.unpack()).used_like(self);
         }
         let shared = Arc::make_mut(&mut self.0);
         (shared.packed, shared.elsewhere) = (None, Mutex::default());
@@ -381,7 +394,7 @@ impl Source for Noting<&mut dyn Source> {
 
 impl<T> Shared<T> {
     fn new(rows: OnceLock<Vec<T>>, elsewhere: Elsewhere) -> Self {
-        Shared { rows, packed: None, elsewhere: elsewhere.into() }
+        Shared { rows, packed: None, elsewhere: elsewhere.into(), usage: Usage::default() }
     }
 
     /// Whether the rows are neither packed, nor sent or saved.
@@ -439,7 +452,9 @@ impl<T> Shared<T> {
     fn unpack(&self) -> Vec<T> {
         let stored = self.stored();
         let rows = self.decode(&stored);
-        note_unpacked(weight::<T>(rows.len(), stored.encoded_len()));
+        let weight = weight::<T>(rows.len(), stored.encoded_len());
+        note_unpacked(weight);
+        self.usage.note_unpacked(weight);
         rows
     }
 }
@@ -448,6 +463,7 @@ impl<T> Deref for Page<T> {
     type Target = [T];
 
     fn deref(&self) -> &[T] {
+        self.0.usage.note();
         self.0.rows()
     }
 }
@@ -466,6 +482,6 @@ impl<T> Clone for Page<T> {
 
 impl<T: Clone> Clone for Shared<T> {
     fn clone(&self) -> Self {
-        Shared::new(self.rows().clone().into(), Elsewhere::Nowhere)
+        Shared { usage: self.usage.clone(), ..Shared::new(self.rows().clone().into(), Elsewhere::Nowhere) }
     }
 }

@@ -7,6 +7,7 @@
 //! the least recently used, and costs a lookup no list and no lock.
 
 use crate::page::Page;
+use crate::usage::Sparing;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -27,6 +28,8 @@ pub struct Sweep {
     /// How many more bytes the current step may free.
     room: usize,
     evictable_bytes: usize,
+    sparing: Sparing,
+    spared_bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -74,6 +77,16 @@ impl Sweep {
     /// A pass that evicts what has been `unused_for` so long, and packs nothing. The last pass began `elapsed` ago.
     pub fn evicting(unused_for: Duration, elapsed: Duration) -> Sweep {
         Sweep { aim: Aim::Evict { elapsed, unused_for }, ..Sweep::default() }
+    }
+
+    /// Has the next steps leave alone the heavy pages that entry after entry needs.
+    pub fn spare(&mut self, sparing: Sparing) {
+        self.sparing = sparing;
+    }
+
+    /// Begins another pass of the same kind.
+    pub(crate) fn restart(&mut self) {
+        *self = Sweep { aim: self.aim, sparing: self.sparing, ..Sweep::default() };
     }
 
     /// A [step](Self::step) over several groups, which `pack` must [pack](crate::Persist::pack) in the same order each time.
@@ -135,17 +148,26 @@ impl Sweep {
         self.room = self.room.saturating_sub(LOOK_BYTES + bytes);
     }
 
+    fn spares<T>(&mut self, page: &Page<T>) -> bool {
+        let busy =
+            (!page.if_unpacked().is_empty()).then(|| page.usage().review(self.sparing.entry)).flatten();
+        let spared = busy.filter(|weight| self.spared_bytes + weight <= self.sparing.bytes);
+        self.spared_bytes += spared.unwrap_or(0);
+        spared.is_some()
+    }
+
     /// Looks at the next page of an unused branch. Returns its evicted or packed form, if it should be replaced by that.
     pub(crate) fn visit<T: Serialize + DeserializeOwned>(
         &mut self,
         page: Option<&Page<T>>,
     ) -> Option<Page<T>> {
+        let page = page.filter(|page| !self.spares(page));
         let (smaller, bytes) = match (page, page.and_then(Page::only_place), self.aim) {
             (Some(page), Some(evicted), _) => (Some(evicted), page.evictable_bytes()),
             (Some(page), None, Aim::FreeAll) => page.only_packed(),
             _ => (None, 0),
         };
         self.free(1, bytes);
-        smaller
+        Some(smaller?.used_like(page?))
     }
 }

@@ -8,7 +8,7 @@
 //! It is also several times the heaviest page that the work has met, or each step would unpack and pack that page again.
 
 use crate::unpacking::{HEAVIEST_PAGE, UNPACKED_BYTES};
-use crate::{Persist, Sweep};
+use crate::{Persist, Sparing, Sweep};
 
 /// How many bytes one piece of work may unpack, and leave unpacked, however little memory there is.
 pub const SWELLING_BYTES: usize = 4 << 20;
@@ -31,6 +31,11 @@ impl Swelling {
         self.allowed_bytes = bytes;
     }
 
+    /// See [`Sweep::spare`].
+    pub fn spare(&mut self, sparing: Sparing) {
+        self.sweep.spare(sparing);
+    }
+
     pub fn begin(&mut self) {
         self.unpacked_before = UNPACKED_BYTES.get();
         HEAVIEST_PAGE.set(0);
@@ -51,7 +56,7 @@ impl Swelling {
     pub fn undo_with(&mut self, mut pack: impl FnMut(&mut Sweep)) {
         let bytes = self.bytes();
         if self.sweep.step_with(bytes, &mut pack) {
-            self.sweep = Sweep::default();
+            self.sweep.restart();
             self.sweep.step_with(bytes, pack);
         }
         self.begin();

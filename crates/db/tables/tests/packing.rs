@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
 use tablestack_tables::{
-    Array, DeltaWriter, Glances, MemoryPages, Persist, Place, SWELLING_BYTES, Sample, Sink, Sweep, Swelling,
-    Tree, View, weigh_unpacking,
+    Array, DeltaWriter, Glances, MemoryPages, Persist, Place, SWELLING_BYTES, Sample, Sink, Sparing, Sweep,
+    Swelling, Tree, View, weigh_unpacking,
 };
 use tablestack_wire::Format;
 use tablestack_wire::limits::MAX_PAGE_BYTES;
@@ -99,6 +99,33 @@ fn a_sweep_packs_every_page_in_short_steps() {
     }
     assert_eq!(ALIVE.get(), 0);
     assert!(is_filled(&tables));
+}
+
+#[test]
+fn sweeps_spare_the_heavy_pages_that_entry_after_entry_needs_as_far_as_there_is_room() {
+    let mut array = Array::<Vec<u8>>::default();
+    (0..64 * 30).for_each(|number| *array.edit(number) = vec![1; 2_000]);
+    let sweep = |array: &mut Array<_>, entry, bytes| {
+        let mut sweep = Sweep::default();
+        sweep.spare(Sparing { entry, bytes });
+        assert!(sweep.step(array, usize::MAX));
+    };
+    sweep(&mut array, 1, usize::MAX);
+    for round in 0..20 {
+        let _snapshot = (round % 2 == 0).then(|| array.clone());
+        assert_eq!([0, 64].map(|number| array.peek(number).is_some()), [round >= 2; 2], "round {round}");
+        let once = 64 * (round + 2);
+        array.edit(0).reverse();
+        array.edit(once).reverse();
+        assert!(array.get(64).is_some());
+        // Once a page is busy, sweeps may be far apart.
+        sweep(&mut array, 100 + u64::from(round * round), usize::MAX);
+        assert_eq!(array.peek(once), None);
+    }
+    sweep(&mut array, 100 + 19 * 19, 300_000);
+    assert_eq!([0, 64].map(|number| array.peek(number).is_some()), [true, false]);
+    sweep(&mut array, 1_000, usize::MAX);
+    assert_eq!(array.peek(0), None);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use super::Database;
 use super::phases::PhaseMessage;
 use crate::streams::{Fragment, Messages, RawMessage, chores};
 use crate::{Header, Occasion, OrBroken, Sender, Translation, invariant};
-use tablestack_tables::Persist;
+use tablestack_tables::{Persist, Sparing};
 use tablestack_wire::procedure::Subscriber;
 use tablestack_wire::streams::Batch;
 use tablestack_wire::{Format, PartitionId};
@@ -44,6 +44,11 @@ impl Database {
     /// Lets each entry leave so many bytes of pages unpacked. This changes no row, so each replica goes by its own memory.
     pub fn allow_swelling(&mut self, bytes: usize) {
         self.txn.swelling.allow(bytes);
+    }
+
+    /// Says what an entry spares when it packs. That changes no row either.
+    pub fn spare(&mut self, sparing: Sparing) {
+        self.txn.swelling.spare(sparing);
     }
 
     /// The partitions to which the last entry has sent an [awaited](crate::Message::is_awaited) message.

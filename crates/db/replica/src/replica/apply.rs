@@ -118,6 +118,7 @@ impl Replica {
             self.compare_sample(cx, body.header.leader, sample);
         }
         self.database.allow_swelling(cx.room.map_or(0, |room| (room.now / SWELLING_DIVISOR) as usize));
+        self.database.spare(self.sparing(cx));
         match &mut self.leader {
             Some(leader) => leader.run(cx, &mut self.database, entry, body),
             None => {

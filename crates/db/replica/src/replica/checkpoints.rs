@@ -166,6 +166,7 @@ impl Replica {
             }
         } else if cx.beat && self.applied() > 0 && !self.is_diverged() && self.is_checkpoint_due(cx) {
             let checkpoint = self.freeze();
+            self.packing.note_checkpoint();
             self.checkpoints.write(cx, checkpoint);
         }
     }
@@ -183,7 +184,12 @@ impl Replica {
         let is_slow_to_run = logged > config.checkpoint_bytes / BUSY_DIVISOR
             && self.database.stamp().time.since(checkpoints.saved_until)
                 > config.checkpoint_busy.mul_f64(stretch);
+        // Changed pages can be evicted only once they are saved, and a short log may change them all.
+        let may_evict = cx.is_memory_nearly_full()
+            && self.has_much_unsaved()
+            && cx.since(latest.at) > config.checkpoint_idle.mul_f64(stretch / 2.0);
         is_slow_to_run
+            || may_evict
             || checkpoints.hastened
             || latest.index < checkpoints.damaged
             || logged as f64 > config.checkpoint_bytes as f64 * stretch

@@ -203,3 +203,17 @@ fn a_wide_task_keeps_its_claim_behind_many_kinds_that_suit_no_worker() {
     }
     assert_eq!(leased(&scenario), [0], "the free slot is kept for the wide task");
 }
+
+#[test]
+fn an_eased_entry_starts_few_tasks_however_many_slots_are_free() {
+    let mut scenario = begun();
+    let worker = Puppet::hire(&mut scenario, HERE, 1000);
+    pass(&mut scenario, HERE, 0, true);
+    submit(&mut scenario, 0, (0..1000).map(|number| task(number, Spec::default())).collect(), Vec::new());
+    let mut leases_after = |easing| {
+        let header = Header { easing, held: false, ..*scenario.databases[HERE].header() };
+        scenario.entry_with(HERE, header, None::<Call>);
+        worker.leases(&scenario).len()
+    };
+    assert_eq!([leases_after(4), leases_after(0)], [128, 1000]);
+}

@@ -12,11 +12,16 @@ use tablestack_protocol::{PartitionId, SessionId};
 const STAGING_AHEAD: u64 = 256;
 /// How many tasks one entry takes from the queues for slots, for reserves, and from among the deferred.
 pub(super) const TASKS_AN_ENTRY: usize = 16 << 10;
-/// An entry that is eased takes fewer, but always so many.
+/// An entry that is eased takes its share of so many, which cost as much as a full entry's calls.
+const TASKS_TO_EASE: usize = 2 << 10;
+/// But it may always take so many.
 const FEWEST_TASKS: usize = 16;
 
 pub(super) fn tasks_this_entry(system: &System) -> usize {
-    system.header().eased(TASKS_AN_ENTRY).max(FEWEST_TASKS)
+    match system.header() {
+        header if header.easing > 0 => header.eased(TASKS_TO_EASE).max(FEWEST_TASKS),
+        _ => TASKS_AN_ENTRY,
+    }
 }
 
 /// What a dispatch could not start.

@@ -3,6 +3,7 @@
 use crate::calls::short_of_disk;
 use crate::cluster::{Cluster, seconds};
 use crate::{A, HOME};
+use std::time::Duration;
 use tablestack_engine::Room;
 use tablestack_protocol::cluster::Resource;
 use tablestack_protocol::files::{FileOp, Transact};
@@ -20,6 +21,28 @@ fn a_shortage_of_disk_packs_nothing_and_hides_none_of_memory() {
     let disk = Shortage { severe: true, ..short_of_disk(A) };
     assert_eq!(unpacked_with(&[disk]), 0);
     assert!(unpacked_with(&[disk, Shortage { of: Resource::Memory, ..short_of_disk(A) }]) > 0);
+}
+
+#[test]
+fn a_store_that_is_nearly_full_packs_and_saves_its_changed_rows_before_it_is_short() {
+    let packs_and_saves = |now| {
+        let mut cluster = Cluster::of(1);
+        let room = Room { now, assured: 1 << 30, disk_is_short: false, disk_left: None };
+        cluster.replica_thread(A).set_room(room);
+        cluster.replica_thread(A).set_evict_after(Duration::ZERO);
+        let write = |cluster: &mut Cluster, round| {
+            let path = |number| format!("/{number:03}-{round}-{}", "x".repeat(200)).parse().unwrap();
+            let ops =
+                (0..1_000).map(|number| FileOp::MakeDirectory { path: path(number), existing_ok: false });
+            let call = cluster.call(A, HOME, Transact { ops: ops.collect() }, &[]);
+            cluster.answer(call).unwrap();
+            cluster.run(seconds(0.25));
+        };
+        let ((), unpacked) = weigh_unpacking(|| (0..20).for_each(|round| write(&mut cluster, round)));
+        (unpacked > 0, cluster.disk(A, HOME).checkpoint.is_some())
+    };
+    assert_eq!(packs_and_saves(1 << 30), (true, true));
+    assert_eq!(packs_and_saves(2 << 30), (false, false));
 }
 
 /// Each entry uses rows all over the tables, which begin packed.
