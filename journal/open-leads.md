@@ -66,8 +66,7 @@ Ten leads [have had a try](leads-settled.md#who-may-get-in). Seven of them showe
 | `old-snakemake-guesses-memory` | Snakemake before 9.16.3 gives every rule a guessed memory, for which it can be killed. |
 | `killed-mount-may-hang-dropping-pages` | A mount that is killed while it drops changed pages may never end. That has not been seen. |
 | `half-fixed-waits` | A second outage can keep a worker's spare buffer, and a mended input's reader can wait 15 s behind stranded ones. |
-| `crowded-count-makes-a-team-full` | A team's count of bytes shares `--sql-memory` with all queries, so three counts that others crowd out make it full until the next. From reading. |
-| `large-saves-lose-leases` | While programs saved outputs of 25 MB, workers lost their leases with no fault, in 5 of 9 runs at a load of over 200. So did `e2210dd9`. It needs a try on a quiet machine. |
+| `large-saves-lose-leases` | While programs saved outputs of 25 MB, workers lost their leases with no fault, in 5 of 9 runs at a load of over 200. So did `e2210dd9`. A release build of `da5e6f05` had no rerun in five runs at loads of 220 to 260, with 48 or 84 such programs on 1 to 8 workers, once on two cores. Its longest write took 1.9 s. The cause is not known. |
 | `few-descriptors-fail-programs` | An only worker with 32 slots and a limit of 40 or 90 descriptors fails sound programs for good. One that is short of process ids panics at its first large file, and the task goes elsewhere. |
 | `mixed-needs-wait-beside-idle-slots` | On 16 partitions with few, unequal workers, a job of 30 tasks took 28 to 50 s. |
 | `thin-links-save-slowly` | On links of 10 Mbit/s, outputs of 150 kB take 1.4 to 2.5 times as long as with `e2210dd9`. A lone `fs put` over 6 Mbit/s once shunned most sound holders. |
