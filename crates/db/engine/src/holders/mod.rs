@@ -121,10 +121,6 @@ impl Holders {
         }
     }
 
-    pub fn has_separate(&self) -> bool {
-        self.separate > 0
-    }
-
     pub fn is_removed(&self, holder: HolderId) -> bool {
         self.standing(holder).0 == StoreState::Removed
     }

@@ -58,7 +58,7 @@ impl Shares {
 fn weight_on_stores(system: &System, body: &Body) -> u64 {
     match body.stored() {
         None => body.size(),
-        Some(Content::Large(_)) if system.holders.has_separate() => 0,
+        Some(Content::Large(_)) if system.has_separate_holders() => 0,
         Some(content) => content.size() / COPIES,
     }
 }
