@@ -83,12 +83,14 @@ async fn a_heartbeat_does_not_wait_behind_a_large_call() {
 async fn a_call_that_expires_on_its_way_is_made_anew_whenever_that_happens() {
     for hundredths in (50..150).step_by(5) {
         let cluster = Cluster::of_three_stores();
-        let driver = cluster.driver().await.with_timeout(BLOCK_TIME * hundredths / 100);
         cluster.state().thin = HOLDERS.into();
+        let (driver, began) =
+            (cluster.driver().await.with_timeout(BLOCK_TIME * hundredths / 100), Instant::now());
         cluster.state().expiries = 3;
         let touch = TouchUploads { uploads: Vec::new() };
         let outcome = driver.call_noting_id(WORK, touch, block(), |_| {}).await;
         assert!(outcome.is_ok(), "{hundredths}: {outcome:?}");
+        assert!(began.elapsed() >= 4 * BLOCK_TIME, "{:?}", began.elapsed());
     }
 }
 
