@@ -186,6 +186,7 @@ impl Replica {
                 > config.checkpoint_busy.mul_f64(stretch);
         // Changed pages can be evicted only once they are saved, and a short log may change them all.
         let may_evict = cx.is_memory_nearly_full()
+            && cx.memory_shortage.is_none()
             && self.has_much_unsaved()
             && cx.since(latest.at) > config.checkpoint_idle.mul_f64(stretch / 2.0);
         is_slow_to_run

@@ -2,7 +2,7 @@
 //!
 //! Each replica [sweeps](Sweep) over its tables now and then, between other work. A sweep evicts the saved rows that have
 //! gone unused for a time, which the store shortens as its memory fills. Once the memory is nearly full, a sweep evicts
-//! all saved rows, and packs the others. That begins before a shortage, in which writes would be refused. It spares heavy pages
+//! all saved rows, and packs the others. That begins before a shortage, in which writes would be refused. Until then it spares heavy pages
 //! that entry after entry needs, such as the workers' sessions, so a renewal stays cheap.
 //!
 //! Work that is left over from entry to entry passes over millions of rows, and would fill the memory within a second. It needs
@@ -66,9 +66,9 @@ impl Replica {
         self.is_packing() && self.leader.is_none() && cx.memory_shortage.is_some_and(|it| it.severe)
     }
 
-    /// The store's replicas together spare up to a quarter of its memory, and nothing in a severe shortage.
+    /// The store's replicas together spare up to a quarter of its memory, and nothing in a shortage, which that could prolong for good.
     pub(super) fn sparing(&self, cx: &Context) -> Sparing {
-        let room = cx.room.filter(|_| !cx.memory_shortage.is_some_and(|it| it.severe));
+        let room = cx.room.filter(|_| cx.memory_shortage.is_none());
         let bytes = room.map_or(0, |room| room.assured.saturating_mul(2) / cx.replicas_held.max(1) as u64);
         Sparing { entry: self.applied(), bytes: bytes as usize }
     }

@@ -59,8 +59,8 @@ impl World {
         let (database, call) = (&mut self.databases[at], call.into());
         self.calls += 1;
         let id = call.needs_id.then_some(CallId { at: Time(0), nonce: self.calls.into() });
-        let mut blob = Extent { len: self.argument_bytes.unwrap_or(1), ..Extent::default() };
-        blob.address.offset = self.calls;
+        let mut blob = Extent { len: 1 + self.argument_bytes.unwrap_or(0), ..Extent::default() };
+        blob.address.offset = self.calls * blob.len;
         database.begin(Header { room: self.room, format: Format::CURRENT, ..Header::default() });
         let answer = database.call(&call.encode(id), Some(blob));
         database.finish();
@@ -114,7 +114,7 @@ impl World {
         if let Some(len) = self.argument_bytes
             && let Some(yields) = reports.first_mut().and_then(|it| it.effects.yields.as_mut())
         {
-            let content = NewContent::InBlob { offset: 0, len, checksum: 0 };
+            let content = NewContent::InBlob { offset: 1, len, checksum: 0 };
             let body = Body::Stored(Encrypted::new(content, ContentKey([1; 16])));
             yields.additions.constants = vec![(ConstantId(u128::from(self.calls).to_le_bytes()), body)];
         }
@@ -281,11 +281,11 @@ fn a_runaway_on_a_small_disk_fails_at_once_on_all_its_partitions() {
 
 #[test]
 fn the_arguments_of_spawned_tasks_count_towards_a_runaway() {
-    let end = |argument_bytes| {
+    let end = |argument_bytes, disk_left| {
         let mut world = World::new();
         let ample = 1 << 30;
         world.room =
-            Some(Room { now: ample, assured: ample, disk_is_short: false, disk_left: Some(100_000) });
+            Some(Room { now: ample, assured: ample, disk_is_short: false, disk_left: Some(disk_left) });
         world.argument_bytes = Some(argument_bytes);
         world
             .call(0, BeginJob { name: "job".into(), key: Default::default(), user: None, reuses: false })
@@ -300,5 +300,7 @@ fn the_arguments_of_spawned_tasks_count_towards_a_runaway() {
         }
         world.job().state
     };
-    assert_eq!([end(1), end(30_000)], [JobState::Done, JobState::Failed]);
+    assert_eq!(end(1, 100_000), JobState::Done);
+    assert_eq!(end(30_000, 1 << 30), JobState::Done);
+    assert_eq!(end(30_000, 100_000), JobState::Failed);
 }
