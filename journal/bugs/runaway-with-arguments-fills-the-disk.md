@@ -8,6 +8,6 @@
 
 **Fix.** The constants that tasks add count too. One that lies outside its row counts once, since no checkpoint copies it. A large one does not count if there are separate holders, which take it instead of the stores.
 
-**Test.** `the_arguments_of_spawned_tasks_count_towards_a_runaway`. The tester's script passed with 5,000 and 70,000 bytes.
+**Test.** `the_arguments_of_spawned_tasks_count_towards_a_runaway`. Its first form passed without the fix too, since its contents overlapped. It now has a control with an ample disk, but has not run without the fix again. The tester's script passed with 5,000 and 70,000 bytes.
 
 **Cost.** A sound job is failed too if the arguments of its unfinished, spawned tasks take over half of the disk that it had. A runaway with large arguments can still fill separate holders.

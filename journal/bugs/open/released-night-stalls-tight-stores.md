@@ -10,6 +10,6 @@ When millions of saved tasks wait behind one that ends, stores at their memory l
 
 Its control has not been run.
 
-**Not fixed** wholly. [Four causes are mended](../sweeps-pack-what-every-entry-needs.md). Four million tasks under 1000M then had no write over 1.2 s, and no rerun. But two million under 500M had a write of 2.2 s, on six cores of a crowded machine. The six million have not run again.
+**Not fixed** wholly. [Four causes are mended](../sweeps-pack-what-every-entry-needs.md). Four million tasks under 1000M then had no write over 0.9 s, and no rerun, on six cores. But the script still shows: on all 32 cores, at a load of 110, it had writes of 5.6 and 5.1 s, with no rerun. `da5e6f05` had 3.0 and 5.8 s in such runs. The six million have not run again.
 
-**What is left.** A thread's entries take turns, two full ones for each of eight replicas, and an entry whose rows have just become dear takes 50 to 100 ms before the next is eased.
+**What is left.** With many threads a store still hovers at a limit of 500M, and refuses writes while it is short. A thread's entries take turns, two full ones for each of eight replicas, and an entry whose rows have just become dear takes 50 to 100 ms before the next is eased.

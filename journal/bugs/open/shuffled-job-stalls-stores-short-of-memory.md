@@ -14,4 +14,4 @@ A job of a million tasks in random order stalls stores that have `--memory-limit
 
 A debug build at a load of 230 still had 64 reruns if it [sent no deltas in a severe shortage](../wide-senders-double-a-stores-memory.md), and 80 if it did.
 
-Since then, [sweeps begin sooner and spare the sessions](../sweeps-pack-what-every-entry-needs.md).
+Since then, [sweeps begin sooner and spare the sessions](../sweeps-pack-what-every-entry-needs.md). The script passed once with the first form of that, at a load of 105.
