@@ -627,6 +627,74 @@ def test_a_decorators_registry_has_the_latest_definition_also_in_a_spawned_task(
     )
 
 
+CHOICES = """
+import collections
+class Usual: k = 1
+class Plain: k = 2
+class Counts(collections.defaultdict): pass
+CHOSEN, STEPS, GROUPS, KINDS, COUNTS = {"model": Usual}, [Usual, Plain], {}, {Usual}, Counts(int)
+def look(chosen=CHOSEN, steps=STEPS, groups=GROUPS, kinds=KINDS):
+    return chosen["model"].k, [it.k for it in steps], repr(groups), sorted(it.k for it in kinds)
+def always(n): return lambda: n
+SEEN, FILLED = {"n": 1}, collections.defaultdict(always(1))
+class Model:
+    def seen(self): return SEEN["n"]
+"""
+
+
+def test_a_scripts_class_is_in_a_modules_table_only_while_the_program_has_it_there(python, tmp_path):
+    (tmp_path / "choices.py").write_text(CHOICES)
+    python(
+        "from choices import CHOSEN, GROUPS, KINDS, STEPS, Plain, Usual, look\n"
+        "class Mine: k = 7\n"
+        "class Other: k = 8\n"
+        "def work(*_):\n"
+        "    return look(), look(CHOSEN, STEPS, GROUPS, KINDS)\n"
+        "with tablestack.Client() as client, client.executor() as executor:\n"
+        "    for calls, kind in enumerate([Usual, Mine, Usual, Other, Mine, Usual], 1):\n"
+        "        CHOSEN['model'], STEPS[:] = kind, [Usual, Plain] if kind is Usual else [Plain, kind, Usual]\n"
+        "        KINDS.intersection_update([Usual]), KINDS.add(kind), GROUPS.clear()\n"
+        "        if kind is not Usual: GROUPS['all'] = [kind]\n"
+        "        found = executor.submit(work, *([Mine, Other] if calls > 4 else [])).result()\n"
+        "        assert found == (look(), look()), (calls, found)\n"
+    )
+
+
+def test_a_tasks_own_change_to_a_table_outlasts_the_calls_entry(python, tmp_path):
+    (tmp_path / "choices.py").write_text(CHOICES)
+    python(
+        "import choices\n"
+        "class Mine: k = 7\n"
+        "choices.STEPS.append(Mine)\n"
+        "def work(kind): choices.STEPS.append(choices.Usual); return choices.look()[1]\n"
+        "with tablestack.Client() as client, client.executor() as executor:\n"
+        "    found = [executor.submit(work, it).result() for it in (Mine, None)]\n"
+        "    assert found == [[1, 2, 7, 1], [1, 2, 1, 1]], found\n"
+    )
+
+
+def test_an_imported_defaultdict_has_the_programs_factory(python, tmp_path):
+    (tmp_path / "choices.py").write_text(CHOICES)
+    python(
+        "from choices import COUNTS, FILLED, always\n"
+        "COUNTS.default_factory, FILLED.default_factory = list, always(2)\n"
+        "with tablestack.Client() as client, client.executor() as executor:\n"
+        "    assert executor.submit(lambda: always and (COUNTS[0], FILLED[0])).result() == ([], 2)\n"
+    )
+
+
+def test_a_module_that_unpickling_imports_has_the_tasks_change(python, tmp_path):
+    (tmp_path / "choices.py").write_text(CHOICES)
+    python(
+        "import pickle\n"
+        "from choices import SEEN, Model\n"
+        "MODEL = pickle.dumps(Model())\n"
+        "def work(n): SEEN['n'] = n; return pickle.loads(MODEL).seen()\n"
+        "with tablestack.Client() as client, client.executor() as executor:\n"
+        "    assert [*executor.map(work, [2, 3])] == [2, 3]\n"
+    )
+
+
 INSTALLED = """
 READERS = {}
 def note(suffix, kind): READERS[suffix] = kind

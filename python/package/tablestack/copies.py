@@ -23,7 +23,8 @@ from cloudpickle import cloudpickle
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS as _ids
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID as _by_id
 
-from . import registries
+from . import loans, registries
+from .uses import Way
 
 # Values of these types have no parts and cannot change.
 PLAIN = frozenset({int, float, str, bytes, bool, type(None)})
@@ -142,7 +143,8 @@ class Load:
 
     def __init__(self, is_value: bool) -> None:
         self._is_value = is_value
-        self._filled: set[type] = set()
+        # Each with the tables that its hooks name.
+        self._filled: dict[type, list[Way]] = {}
         self._unfinished: dict[type, str] = {}
 
     def __enter__(self) -> Load:
@@ -196,7 +198,7 @@ class Load:
         elif isinstance(kind, abc.ABCMeta):
             kind._abc_registry_clear()  # type: ignore[attr-defined]
             kind._abc_caches_clear()  # type: ignore[attr-defined]
-        self._filled.add(kind)
+        self._filled[kind] = [way for way, _, _ in (extra or {}).get("registries", ())]
         self._unfinished[kind] = id
         _by_id[id], _ids[kind] = kind, id
         if ":" in id:
@@ -222,7 +224,7 @@ class Load:
             elif name not in members:
                 assign(kind, name, item)
         if not extra.get("is_early"):
-            registries.file(kind, extra.get("registries", ()))
+            registries.file(kind, extra.get("registries", ()), self._filled[kind])
         return kind
 
 
@@ -285,6 +287,7 @@ class Unpickler(pickle.Unpickler):
 
 def retire() -> None:
     """Comes between two tasks. A later one that brings one of these classes has it filled in anew."""
+    loans.end()
     if _by_id:
         _kept.update({id: kind for id, kind in _by_id.items() if kind in _outlines})
         _by_id.clear()

@@ -225,7 +225,7 @@ def _outline(whole: object, most: int = sys.maxsize, most_bytes: int = sys.maxsi
                 found.contents.append([(frozenset(it), {*map(type, it)}) for it in items])
             elif kind in _CONTAINERS or kind is tuple:
                 found.contents.append([*map(len, items)])
-                found.contents.append([*map(_factory_of, items)] if kind is defaultdict else None)
+                found.contents.append([*map(insides.factory_of, items)] if kind is defaultdict else None)
                 below += chain(*items, *map(_VALUES, items)) if kind in _DICTS else chain(*items)
             elif is_ordinary(kind):
                 below += map(vars, items)
@@ -244,12 +244,6 @@ def _outline(whole: object, most: int = sys.maxsize, most_bytes: int = sys.maxsi
             return None
         level = below
     return found._replace(size=most_bytes - left)
-
-
-def _factory_of(table: defaultdict[Any, Any]) -> object:
-    """A lambda travels as a copy."""
-    make = table.default_factory
-    return make if isinstance(make, type) else getattr(make, "__code__", type(make))
 
 
 def _is_hashable(item: object) -> bool:

@@ -3,14 +3,16 @@
 from __future__ import annotations
 
 import array
+import contextlib
 import operator
 import sys
 import zlib
 from collections import Counter, OrderedDict, defaultdict, deque
 from itertools import chain, repeat
-from types import BuiltinFunctionType, MemberDescriptorType, SimpleNamespace
+from types import BuiltinFunctionType, FunctionType, MemberDescriptorType, SimpleNamespace
 from typing import Any
 
+from .copies import PLAIN
 from .uses import is_own_class
 
 _BASES = tuple, list, dict, Counter, OrderedDict, defaultdict, deque, SimpleNamespace
@@ -70,6 +72,20 @@ def _slot_of(item: object, slot: Any) -> tuple[object, ...]:
         return ()
 
 
+def factory_of(table: defaultdict[Any, Any]) -> object:
+    """A lambda travels as a copy."""
+    make = table.default_factory
+    if type(make) is not FunctionType:
+        return make if isinstance(make, type) else getattr(make, "__code__", type(make))
+    held = [*(make.__defaults__ or ())]
+    for cell in make.__closure__ or ():
+        with contextlib.suppress(ValueError):
+            held.append(cell.cell_contents)
+    return make.__code__, [
+        repr(it) if type(it) in PLAIN else it if isinstance(it, type) else None for it in held
+    ]
+
+
 def insides_of(kind: Any, items: list[Any]) -> tuple[list[Any], list[object]] | None:
     """A description of these instances, and the objects to which they refer. `None` if they may hold more than can be seen."""
     if kind in (bytearray, array.array):
@@ -89,6 +105,7 @@ def insides_of(kind: Any, items: list[Any]) -> tuple[list[Any], list[object]] | 
     if others and (base := others[0]) is not SimpleNamespace:
         described += map(base.__len__, items)
         described += map(operator.attrgetter("maxlen"), items) if base is deque else ()
+        described += map(factory_of, items) if base is defaultdict else ()
         held += chain.from_iterable(map(base.__iter__, items))
         held += chain.from_iterable(map(base.values, items)) if issubclass(base, dict) else ()
     for owner in filter(_is_own, kind.__mro__):

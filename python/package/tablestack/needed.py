@@ -15,6 +15,9 @@ from .own_modules import importer, imports, imports_of_source
 
 # Code that names one of these may import any module.
 _COMPUTING = "import_module", "__import__"
+# So may the `load` and `loads` of these.
+_UNPICKLING = "pickle", "cloudpickle", "dill", "joblib"
+_COMPUTING_TEXTS = *_COMPUTING, *(f"{it}.load" for it in _UNPICKLING)
 _ANY = "*"
 
 # The code that has come with the call being loaded. It is `None` at other times.
@@ -29,13 +32,15 @@ def _with_packages(names: Iterable[str]) -> frozenset[str]:
 @functools.lru_cache(1024)
 def _imported_by_code(code: CodeType) -> frozenset[str]:
     inner = [_imported_by_code(it) for it in code.co_consts if type(it) is CodeType]
-    computes = any(it in code.co_names for it in _COMPUTING)
+    names = {*code.co_names}
+    unpickles = not names.isdisjoint(_UNPICKLING) and not names.isdisjoint(["load", "loads"])
+    computes = unpickles or not names.isdisjoint(_COMPUTING)
     return _with_packages(imports(code, None)).union(*inner, [_ANY] * computes)
 
 
 @functools.lru_cache(4096)
 def _imported_by_source(text: bytes, package: str) -> frozenset[str]:
-    computes = any(it.encode() in text for it in _COMPUTING)
+    computes = any(it.encode() in text for it in _COMPUTING_TEXTS)
     return _with_packages(imports_of_source(text, package)).union([_ANY] * computes)
 
 

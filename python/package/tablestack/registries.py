@@ -3,7 +3,7 @@
 A module's hook runs on the copy of a class without its keywords and methods, and `__set_name__` and an enum's constructor do
 not run at all. So the copy brings a digest of each table that those name, and its own entries there. If the hook files the
 copy as the program's table does not, that is undone, and the entries take its place. If they cannot, a task that uses the table fails.
-A decorator does not run either, so the entries that `registered` finds travel too.
+A decorator does not run either, so the entries that `registered` finds travel too. These last for one call.
 """
 
 from __future__ import annotations
@@ -21,7 +21,7 @@ from collections.abc import Container, Iterator
 from types import FunctionType, MethodType
 from typing import Any, NamedTuple
 
-from . import needed, own_code, registered
+from . import loans, needed, own_code, registered
 from .errors import Error
 from .registered import LISTED, MAPS, MEMBER, MOST_ENTRIES, SETS, TABLES, Entry
 from .uses import Way, is_own_class, used_by
@@ -41,7 +41,7 @@ _filings: weakref.WeakKeyDictionary[type, tuple[list[int], Filing]] = weakref.We
 # For each class, the tables and the like that hold it otherwise. A copy brings these.
 _holders: weakref.WeakKeyDictionary[type, list[Way]] = weakref.WeakKeyDictionary()
 # What the call being loaded has for modules that were not imported when its classes were.
-waiting: list[tuple[type, Way, tuple[int, ...], list[Entry]]] = []
+waiting: list[tuple[type, Way, tuple[int, ...], list[Entry], bool]] = []
 # The tables of this process that are wrong, each with a class that it has wrongly.
 misfiled: dict[Way, str] = {}
 
@@ -155,7 +155,12 @@ def filing_of(kind: type) -> Filing | None:
         holders = _holders[kind] = registered.ways_to(kind)
     if not ways and not holders:
         return None
-    sizes = [len(_table_at(way)) for way in (*ways, *holders)]
+    digests, entries = _filing_by_hooks(kind, ways)
+    return Filing(digests, [*entries, *_held(kind, holders, ways)])
+
+
+def _filing_by_hooks(kind: type, ways: list[Way]) -> Filing:
+    sizes = [len(_table_at(way)) for way in ways]
     if (known := _filings.get(kind)) and known[0] == sizes:
         return known[1]
     filing = Filing([], [])
@@ -167,20 +172,21 @@ def filing_of(kind: type) -> Filing | None:
             sent = [it for it in own if _can_travel(it, kind)]
             filing.digests.append((way, digests, len(sent) == len(own) if own else None))
             filing.entries.append((way, digests, sent))
-    for way in holders:
-        table = _table_at(way)
-        if registered.is_dispatcher(holder := registered.at(way)) and kind in holder.registry:
-            filing.entries.append((way, (), [((kind,), holder.registry[kind])]))
-        elif not any(_table_at(it) is table for it in ways):
-            sent = [it for it in registered.entries_for(table, kind) if _can_travel(it, kind)]
-            filing.entries.append((way, (*map(_digest, _entries(table)),), sent))
     _filings[kind] = sizes, filing
     return filing
 
 
-def _refill(table: Any, items: Any) -> None:
-    table.clear()
-    (table.extend if isinstance(table, list) else table.update)(items)
+def _held(
+    kind: type, holders: list[Way], ways: list[Way]
+) -> Iterator[tuple[Way, tuple[int, ...], list[Entry]]]:
+    """The program may change these between any two calls."""
+    for way in holders:
+        table = _table_at(way)
+        if registered.is_dispatcher(holder := registered.at(way)) and kind in holder.registry:
+            yield way, (), [((kind,), holder.registry[kind])]
+        elif not any(_table_at(it) is table for it in ways):
+            sent = [it for it in registered.entries_for(table, kind) if _can_travel(it, kind)]
+            yield way, (*map(_digest, _entries(table)),) if sent else (), sent
 
 
 class Tables:
@@ -201,7 +207,7 @@ class Tables:
                 misfiled[way] = kind.__qualname__
                 continue
             for table, before in copies:
-                _refill(table, before)
+                loans.refill(table, before)
 
 
 def require_unused(used: Container[int]) -> None:
@@ -213,31 +219,31 @@ def require_unused(used: Container[int]) -> None:
             )
 
 
-def file(kind: type, filed: list[tuple[Way, tuple[int, ...], list[Entry]]]) -> None:
-    """Comes when the copy is whole."""
+def file(kind: type, filed: list[tuple[Way, tuple[int, ...], list[Entry]]], hooked: list[Way]) -> None:
+    """Comes when the copy is whole. `hooked` has the tables that its hooks name."""
     _holders[kind] = [way for way, _, _ in filed]
     for way, digests, entries in filed:
         if way[0] in sys.modules:
-            _file_at(kind, way, digests, entries)
+            _file_at(kind, way, digests, entries, way not in hooked)
         elif needed.codes is not None:
-            waiting.append((kind, way, digests, entries))
+            waiting.append((kind, way, digests, entries, way not in hooked))
 
 
 def file_waiting() -> None:
     """Comes once the call is whole."""
-    for kind, way, digests, entries in waiting:
+    for kind, way, digests, entries, is_lent in waiting:
         if needed.module(way[0]):
-            _file_at(kind, way, digests, entries)
+            _file_at(kind, way, digests, entries, is_lent)
 
 
-def _file_at(kind: type, way: Way, digests: tuple[int, ...], entries: list[Entry]) -> None:
+def _file_at(kind: type, way: Way, digests: tuple[int, ...], entries: list[Entry], is_lent: bool) -> None:
     if isinstance(holder := registered.at(way), abc.ABCMeta):
         abc.ABCMeta.register(holder, kind)
     elif registered.is_dispatcher(holder):
         for _, function in entries:
             holder.register(kind, function)
-    elif isinstance(holder, TABLES):
-        _file(holder, digests, entries)
+    elif isinstance(holder, TABLES) and entries and (not is_lent or loans.are_possible()):
+        _file(holder, digests, entries, is_lent)
 
 
 def _has_same_classes(one: Any, other: Any) -> bool:
@@ -247,7 +253,7 @@ def _has_same_classes(one: Any, other: Any) -> bool:
     return one is other or not isinstance(one, type)
 
 
-def _file(table: Any, digests: tuple[int, ...], entries: list[Entry]) -> None:
+def _file(table: Any, digests: tuple[int, ...], entries: list[Entry], is_lent: bool) -> None:
     """Adds those that the table lacks. Classes are loaded in any order, so it also restores that of their definitions."""
     present: dict[int, list[Entry]] = {}
     for entry in _entries(table):
@@ -260,7 +266,10 @@ def _file(table: Any, digests: tuple[int, ...], entries: list[Entry]) -> None:
             continue
         holder = table
         for key, next in zip(keys, keys[1:]):
-            holder = holder.setdefault(key, [] if next is LISTED else set() if next is MEMBER else {})
+            empty: object = [] if next is LISTED else set() if next is MEMBER else {}
+            holder = loans.group_in(holder, key, empty) if is_lent else holder.setdefault(key, empty)
+        if is_lent:
+            loans.note_entry(holder, keys[-1], value)
         if isinstance(holder, MAPS):
             holder[keys[-1]] = value
         else:
@@ -269,13 +278,17 @@ def _file(table: Any, digests: tuple[int, ...], entries: list[Entry]) -> None:
     for path in {keys[:depth] for keys, _ in entries for depth in range(len(keys))}:
         # A digest tells apart only some kinds of key, so an entry that seemed present may lie under another.
         with contextlib.suppress(KeyError):
-            _sort(functools.reduce(operator.getitem, path, table), path, places)
+            _sort(functools.reduce(operator.getitem, path, table), path, places, is_lent)
 
 
-def _sort(table: Any, path: tuple[Any, ...], places: dict[int, int]) -> None:
+def _sort(table: Any, path: tuple[Any, ...], places: dict[int, int], is_lent: bool) -> None:
     """`path` leads to it from the outermost table."""
     top = [] if isinstance(table, SETS) else [*_entries(table, 0)]
     order = [places.get(_digest(((*path, *keys), it)), -1) for keys, it in top]
     if -1 not in order and len({*order}) == len(order) and order != sorted(order):
+        if is_lent:
+            loans.note_order(table)
         top = [top[it] for it in sorted(range(len(top)), key=order.__getitem__)]
-        _refill(table, [it for _, it in top] if isinstance(table, list) else {key: it for (key,), it in top})
+        loans.refill(
+            table, [it for _, it in top] if isinstance(table, list) else {key: it for (key,), it in top}
+        )
