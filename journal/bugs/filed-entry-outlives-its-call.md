@@ -11,6 +11,6 @@
 
 **Test.** In `python/tests/test_scripts.py`: `test_a_scripts_class_is_in_a_modules_table_only_while_the_program_has_it_there` and the three that follow it.
 
-**Cost.** 1,000 tasks with two decorated classes in a registry of 200 took 4.5 s, against 4.4 s before and 0.8 s with `e2210dd9`. One run each.
+**Cost.** 1,000 tasks with two decorated classes in a registry of 200 took 4.5 s, against 4.4 s before and 0.8 s with `e2210dd9`. A quicker digest of plain keys made that 3.4 s. One run each.
 
 **What is left.** A table that a class's hook names keeps its entries, as before, since the hook runs once in an interpreter.

@@ -94,6 +94,10 @@ def _entries(table: Any, depth: int = _DEPTH) -> Iterator[Entry]:
 
 def _describe(item: Any, depth: int = _DEPTH) -> str:
     """Instances other than records are left out, since the program may have used them since the class was filed."""
+    if type(item) in (str, bytes, int, float, bool):
+        return ascii(item)
+    if type(item) is tuple and depth:
+        return ",".join([_describe(it, depth - 1) for it in item])
     if isinstance(item, (type, FunctionType, MethodType)):
         return f"<{getattr(item, '__qualname__', '')}>"
     if isinstance(item, enum.Enum):
@@ -102,7 +106,7 @@ def _describe(item: Any, depth: int = _DEPTH) -> str:
         item = tuple(getattr(item, it.name, None) for it in dataclasses.fields(item))
     if isinstance(item, tuple) and depth:
         return ",".join(_describe(it, depth - 1) for it in item)
-    return ascii(item) if type(item) in (str, bytes, int, float, bool) else ""
+    return ""
 
 
 def _digest(entry: Entry) -> int:
