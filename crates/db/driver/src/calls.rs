@@ -197,10 +197,15 @@ impl Driver {
             }
             let answer = match answer {
                 Err(Error::Refused(Refusal::Parked)) => {
+                    let is_in_time = began.elapsed() < acts_within / 2;
                     let patience = if has_expired { errand.time_left() } else { self.timeout() };
                     let asked_at = Instant::now();
                     let answer = self.await_answer(partition, id, patience).await;
                     errand.renew_if_outlasted(asked_at, patience);
+                    // After long idleness, a call may have been given next to no time.
+                    let had_time = id.lifetime() >= Some(acts_within / 4 * 3);
+                    errand.is_held_up |=
+                        is_in_time && had_time && matches!(answer, Err(Error::Refused(Refusal::Expired)));
                     match answer {
                         // A lookup's answer is not kept for long, but a lookup is safe to repeat.
                         Err(Error::OutcomeUnknown { cause, .. }) if class == Class::Lookup => {
@@ -215,10 +220,7 @@ impl Driver {
             match answer {
                 Err(Error::Refused(refusal @ Refusal::Expired)) => {
                     has_expired = true;
-                    errand.note_expiry();
-                    // A call expires before its lifetime ends here, since the cluster's clock might have been braked.
-                    let has_time = errand.time_left() > self.timeout() / 2;
-                    if began.elapsed() >= if has_time { lifetime / 3 } else { lifetime } {
+                    if errand.note_expiry() || began.elapsed() >= lifetime {
                         // Only a link that is slow, and keeps moving, leaves time for another try.
                         least_lifetime = 2 * began.elapsed();
                     }
@@ -548,6 +550,37 @@ mod tests {
         for time in [1000, 8000].map(Duration::from_millis) {
             assert_eq!(refusal_of_a_call_that_expires_after(time).await, Refusal::NoBytes);
         }
+    }
+
+    /// Leads to one store, which parks every call, and lets it expire after ten seconds.
+    struct ExpiresParked;
+
+    impl Network for ExpiresParked {
+        fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
+            let (status, mut parked_at) = (status_of(address), Instant::now());
+            connection(move |ask| match ask {
+                Ask::Call { .. } => {
+                    parked_at = Instant::now();
+                    Err(Refusal::Parked)
+                }
+                Ask::Read { .. } if parked_at.elapsed() < Duration::from_millis(10_500) => {
+                    Err(Refusal::NotYet)
+                }
+                Ask::Read { .. } => Ok(codec::encode(&Answer::Err(Refusal::Expired))),
+                _ => Ok(status.clone()),
+            })
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_parked_call_that_keeps_expiring_gives_up_at_its_timeout() {
+        let options = Options { timeout: Duration::from_secs(30), seed: 0 };
+        let driver = Driver::connect(Arc::new(ExpiresParked), &["store".into()], options).await.unwrap();
+        let (began, mut tries) = (Instant::now(), 0);
+        let call =
+            driver.call_noting_id(PartitionId(1), NoteEvents(Vec::new()), Bytes::new(), |_| tries += 1);
+        assert!(matches!(call.await, Err(Error::OutcomeUnknown { .. })));
+        assert_eq!((tries, began.elapsed().as_secs()), (3, 30));
     }
 
     /// Leads to one store, which tells the id of each call.

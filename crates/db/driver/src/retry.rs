@@ -64,6 +64,8 @@ pub(crate) struct Errand<'a> {
     started: Instant,
     /// Whether a try has been long on its way over a link that kept moving.
     has_crawled: bool,
+    /// Whether a try has come with time to spare, and expired while it was parked. No link excuses it from then on.
+    pub is_held_up: bool,
     backoff: Backoff,
     /// Whether some try may have been logged without our hearing its answer.
     in_doubt: bool,
@@ -94,6 +96,7 @@ impl<'a> Errand<'a> {
             shown: Shown::default(),
             started: Instant::now(),
             has_crawled: false,
+            is_held_up: false,
             backoff: Backoff::default(),
             in_doubt: false,
             stamp: Stamp::default(),
@@ -370,17 +373,19 @@ impl<'a> Errand<'a> {
     }
 
     /// The partition has said that no try so far has taken effect, or ever will. If a slow link is to blame, the call
-    /// begins anew.
-    pub fn note_expiry(&mut self) {
+    /// begins anew, and this returns true.
+    pub fn note_expiry(&mut self) -> bool {
         self.in_doubt = false;
-        if mem::take(&mut self.has_crawled) {
+        self.has_crawled &= !self.is_held_up;
+        if self.has_crawled {
             (self.started, self.backoff) = (Instant::now(), Backoff::default());
         }
+        mem::take(&mut self.has_crawled)
     }
 
     /// Only a link that keeps moving lets a wait outlast its `patience`. What comes of that wait then has a timeout of its own.
     pub fn renew_if_outlasted(&mut self, began: Instant, patience: Duration) {
-        if began.elapsed() > patience.saturating_add(LAST_MOMENT) {
+        if !self.is_held_up && began.elapsed() > patience.saturating_add(LAST_MOMENT) {
             self.started = Instant::now();
         }
     }

@@ -66,6 +66,8 @@ pub struct State {
     pub refuses_reads: bool,
     /// So many more calls are refused as expired.
     pub expiries: u32,
+    /// Calls are parked, and have expired when their answers are asked for.
+    pub parks_in_vain: bool,
     moods: BTreeMap<u64, Mood>,
     /// The blocks that each holder has, by volume and offset.
     pub copies: BTreeSet<(u64, VolumeId, u32)>,
@@ -219,6 +221,8 @@ impl State {
                 self.expiries -= 1;
                 Err(Refusal::Expired)
             }
+            (Ask::Call { .. }, _) if self.parks_in_vain => Err(Refusal::Parked),
+            (Ask::Read { .. }, _) if self.parks_in_vain => Ok(codec::encode(&Answer::Err(Refusal::Expired))),
             (Ask::Put { .. }, Mood::Full) => Err(Refusal::Full("no room".into())),
             (Ask::Put { volume, .. }, _) if self.closed.contains(&volume) => Err(Refusal::UploadExpired),
             (Ask::Put { volume, blocks, .. }, _) => {

@@ -95,6 +95,17 @@ async fn a_call_that_expires_on_its_way_is_made_anew_whenever_that_happens() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_call_that_comes_in_time_and_expires_while_it_is_parked_gets_no_new_timeout() {
+    let cluster = Cluster::of_three_stores();
+    cluster.state().thin = HOLDERS.into();
+    let driver = cluster.driver().await.with_timeout(BLOCK_TIME * 9 / 2);
+    cluster.state().parks_in_vain = true;
+    let call = driver.call_noting_id(WORK, TouchUploads { uploads: Vec::new() }, block(), |_| {});
+    let outcome = tokio::time::timeout(BLOCK_TIME * 30, call).await;
+    assert!(matches!(outcome, Ok(Err(Error::Unavailable { .. }))), "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_parked_call_hears_its_answer_behind_a_large_call() {
     let cluster = Cluster::of_three_stores();
     cluster.state().thin = HOLDERS.into();
