@@ -4,8 +4,8 @@
 //! folder. A store that finds it beside its own file refuses what it names, and `status` says if the map lacks any.
 //! Each store also keeps a list of its own beside its folder, and revokes again what the map has forgotten.
 
-use crate::bootstrap::STORE_FILE;
-use crate::global::connect;
+use crate::bootstrap::{OBSERVER_FILE, STORE_FILE, WORKER_FILE};
+use crate::global::{ACCESS_FILE, connect};
 use crate::{block_on, issuer};
 use anyhow::Context;
 use std::collections::BTreeSet;
@@ -28,10 +28,14 @@ pub const NAME_THE_FOLDER: &str = "with --dir and the folder that `up` or `init`
 
 /// Whether the cluster's list belongs in this folder, which was named or else has the access file.
 ///
-/// Revoking and restoring must agree on one folder. The authority cannot mark it, since that may be put in a safe place.
+/// Revoking and restoring must agree on one folder. It is the one that has issued the first credentials, and still has
+/// any of them. The authority cannot mark it, since that may be put in a safe place.
 pub fn belongs_in(folder: &Path, is_named: bool) -> bool {
-    [STORE_FILE, REVOKED_FILE].iter().any(|file| folder.join(file).exists())
-        && (is_named || issuer::has_issued(folder))
+    let has = |file: &&str| folder.join(file).exists();
+    let has_first_admin =
+        issuer::issued_in(folder).is_ok_and(|it| it.contains_key(ACCESS_FILE.trim_end_matches(".toml")));
+    has_first_admin && [ACCESS_FILE, STORE_FILE, WORKER_FILE, OBSERVER_FILE].iter().any(has)
+        || is_named && has(&REVOKED_FILE)
 }
 
 /// A line that cannot be read is an error, since skipping it would let a revoked credential in.

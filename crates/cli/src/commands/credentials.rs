@@ -5,7 +5,6 @@ use crate::global::ACCESS_FILE;
 use crate::issuer::{self, Issuer};
 use crate::spreading::{silent_holders, unaware_stores};
 use crate::{Exit, Global, OrExit, block_on, output, revoked};
-use anyhow::Context;
 use futures::future::join_all;
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -124,15 +123,18 @@ fn issue(folder: &Path, role: Role, name: &str, team: Option<Name>, global: &Glo
 /// A new file names the revoked stores. Beside an authority in a safe place, only the cluster may know them.
 fn known_revocations(folder: &Path, cluster: &str, global: &Global) -> anyhow::Result<BTreeSet<Credential>> {
     let mut all = revoked::read(folder, cluster)?;
-    if revoked::belongs_in(folder, true) {
+    if revoked::belongs_in(folder, false) {
         return Ok(all);
     }
     let beside = global.folder()?;
     all.extend(revoked::read(&beside, cluster)?);
     if !revoked::belongs_in(&beside, false) {
-        let map = block_on(async { Ok(global.client().await?.read(PartitionId::MAP, GetMap).await?) });
         let why = "the new file must name the revoked stores, so this needs the cluster, or a copy of its list `revoked`";
-        all.extend(map.context(why)?.revoked);
+        match block_on(async { Ok(global.client().await?.read(PartitionId::MAP, GetMap).await?) }) {
+            Ok(map) => all.extend(map.revoked),
+            Err(_) if revoked::belongs_in(folder, true) => {}
+            Err(error) => return Err(error.context(why)),
+        }
     }
     Ok(all)
 }

@@ -175,10 +175,21 @@ fn the_authoritys_safe_place_does_not_pass_for_the_clusters_folder() {
     in_safe(&["credentials", "revoke", "bob"]).fails(2, "two credentials are named bob");
     let store = in_safe(&["credentials", "issue", "store", "stolen", "--json"]).ok().json();
     cluster.run(&["credentials", "revoke", store["id"].as_str().unwrap()]).ok();
+    let copy = safe.path().join("revoked");
+    fs::write(&copy, list).unwrap();
     for (name, admin) in [("first", &cluster.path("access.toml")), ("second", &bob)] {
         in_safe(&["--cluster", admin, "credentials", "issue", "observer", name]).ok();
         let file = fs::read_to_string(safe.path().join(format!("{name}.toml"))).unwrap();
         assert!(file.contains(store["id"].as_str().unwrap()), "{name}");
     }
+    fs::remove_file(copy).unwrap();
     in_safe(&["--cluster", &bob, "restore", &backup]).fails(2, "is not the cluster's folder");
+
+    // The stores' file marks no folder, wherever it goes.
+    fs::copy(cluster.path("store.toml"), safe.path().join("store.toml")).unwrap();
+    fs::rename(cluster.path("store.toml"), cluster.path("moved")).unwrap();
+    in_safe(&["--cluster", &bob, "restore", &backup]).fails(2, "is not the cluster's folder");
+    let revoked = cluster.run(&["credentials", "revoke", "worker"]);
+    fs::rename(cluster.path("moved"), cluster.path("store.toml")).unwrap();
+    revoked.ok();
 }
