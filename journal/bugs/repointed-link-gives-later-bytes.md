@@ -13,3 +13,5 @@
 **Cost.** A reader that got the copy runs once more under `--reuse`.
 
 **What is left.** A file that does not exist yet is unknown by another URL until its export, as the manual says.
+
+**A bug of the fix.** A model that tested it found that a reader of an unexported output was no longer recorded under the link's URL. It has both rows again, which the test of a folder of links now demands.

@@ -208,3 +208,5 @@ def test_a_folder_of_links_gives_a_reader_its_jobs_output(cluster, disk, tmp_pat
     read = task("r", f"cp in/x {tmp_path}/seen", {"in/": disk / "links"}, after="w")
     cluster.run([write, read], *flags, code=1)
     assert ((tmp_path / "seen").read_text(), disk.get("run/x")) == ("today\n", b"yesterday\n")
+    read = cluster.sql(f"select path from lineage where task = 'r' and path like '{disk / ''}%' order by 1")
+    assert read == [[disk / "links/x"], [disk / "run/x"]]

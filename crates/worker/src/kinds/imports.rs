@@ -119,6 +119,8 @@ async fn add_hashes(
 #[derive(Clone)]
 pub struct Made {
     pub url: Url,
+    /// The URL by which the task has asked for it, if that is a link's.
+    pub link: Option<Url>,
     /// That of its copy.
     pub inode: Inode,
     pub hash: [u8; 32],
@@ -140,7 +142,8 @@ pub async fn note(attempt: &mut Attempt, inputs: &[Input]) -> Result<(), Attempt
             (None, Some(made)) => (made.url.clone(), String::new(), Some(made.inode)),
             (None, None) => continue,
         };
-        for url in object.iter().filter_map(|it| it.real.clone()).chain([url]) {
+        let link = made.iter().filter_map(|it| it.link.clone());
+        for url in object.iter().filter_map(|it| it.real.clone()).chain(link).chain([url]) {
             attempt.note_access(OutsideAccess { wrote: false, url, version: version.clone(), copy }).await?;
         }
     }
@@ -236,7 +239,7 @@ async fn look_outside(
 }
 
 fn made(url: Option<Url>, copy: &Node) -> Option<Box<Made>> {
-    Some(Box::new(Made { url: url?, inode: copy.inode, hash: copy.sealed()?.imprint.hash? }))
+    Some(Box::new(Made { url: url?, link: None, inode: copy.inode, hash: copy.sealed()?.imprint.hash? }))
 }
 
 /// An item that is read from the cluster.
@@ -323,7 +326,9 @@ async fn pin_one(attempt: &Attempt, name: String, url: Url) -> Result<InputFolde
         let mut is_output = object.has_receipt(&node) || object.time == node.created_at;
         if node.standing(job) == Standing::Own && !node.is_directory() {
             if node.exported().is_none() {
-                items.insert(suffix.clone(), unexported(&suffix, Some(real.clone()), &node));
+                let mut item = unexported(&suffix, Some(real.clone()), &node);
+                item.made.iter_mut().for_each(|made| made.link = Some(object.url.clone()));
+                items.insert(suffix.clone(), item);
                 is_output = true;
             } else if !is_output
                 && outside.find(&object.url).await?.is_none_or(|now| now.object.version != object.version)
