@@ -11,3 +11,5 @@
 **Test.** `the_arguments_of_spawned_tasks_count_towards_a_runaway`. Its first form passed without the fix too, since its contents overlapped. It now has a control with an ample disk, but has not run without the fix again. The tester's script passed with 5,000 and 70,000 bytes.
 
 **Cost.** A sound job is failed too if the arguments of its unfinished, spawned tasks take over half of the disk that it had. A runaway with large arguments can still fill separate holders.
+
+**A bug of the fix.** A model that tested it had a sound grid search failed, whose twelve shared arguments had 40 MB each. One partition's bytes are multiplied by the job's partitions, which is right only for many small things. An argument now counts for at most 128 KiB, so a runaway with much larger ones can still fill the disk.

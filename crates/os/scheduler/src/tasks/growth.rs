@@ -34,6 +34,8 @@ const ROW_BYTES: u64 = 128;
 const COPIES: u64 = 2;
 /// A job has gone on growing if it has grown by so much, or by a quarter.
 const RUNAWAY_BYTES: u64 = 32 << 20;
+/// A constant counts for no more towards a runaway. Larger ones are too few to lie evenly on the job's partitions.
+const EVEN_CONSTANT_BYTES: u64 = 128 << 10;
 const RAN_AWAY: &str = "its job spawns more tasks than the stores' disks have room for; \
                         if that is meant, make room and run `tablestack job retry`";
 
@@ -149,7 +151,7 @@ impl PartMut<'_> {
         }
         for (id, body) in additions.constants {
             if are_spawned && txn.format().has::<15>() && !self.growth.values.contains(&Kept::Constant(id)) {
-                self.growth.added_bytes += weight_on_stores(txn, &body);
+                self.growth.added_bytes += weight_on_stores(txn, &body).min(EVEN_CONSTANT_BYTES);
             }
             self.keep(txn, Kept::Constant(id), body);
         }
