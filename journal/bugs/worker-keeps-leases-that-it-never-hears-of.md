@@ -13,6 +13,6 @@ A session that gets no answer for 15 s is fenced, but these were not, so some sm
 The bug also shows on one machine, in namespaces: three machines of eight workers each, one of them sick, with 1,500 tasks of half a second on four partitions. Without the fix, that job had not ended after 75, 75 and 200 s.
 With it, in a debug build, it took 88, 101 and 131 s. A single sick worker did not show it in three tries: its session was fenced, and the job took 30 s.
 
-**Left.** A fenced session still tries to report for 25 s, which keeps its leases. The worker then takes new tasks under a new name, and is not set aside for this. So it can cost a job about 50 s several times.
+**Left.** A fenced session still tries to report for 25 s, which keeps its leases. The worker then takes new tasks under a new name, and is not set aside for this. So it can cost a job about 50 s several times. [That has since been fixed](deaf-worker-keeps-taking-tasks.md).
 
 **A wrong guess.** We first took a stuck report for the cause, and [limited the renewals that may overtake one exchange](../spikes/overtaken-exchanges.patch). That patch compiled in an earlier form, and never ran. A port that dropped only what the worker sends held a job up for 6 s, in one try.

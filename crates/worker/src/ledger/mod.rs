@@ -20,8 +20,10 @@
 //!
 //! Free slots do not wait for that. While a partition is silent, the worker looks for a *refuge*, which is another that
 //! answers. If it has one when the leases may have ended, a new incarnation takes the free slots there.
+//! If its refuges [fall silent too](flight), the fault is the worker's own.
 
 mod crowding;
+mod flight;
 mod linger;
 mod pace;
 mod reserve;
@@ -35,6 +37,7 @@ pub use session::Dispatch;
 
 use crate::piece::Piece;
 use crowding::Crowding;
+use flight::Flight;
 use linger::{Linger, WHILE_AHEAD};
 use pace::Pace;
 use rand::rngs::SmallRng;
@@ -109,6 +112,8 @@ pub struct Ledger<T> {
     destination: PartitionId,
     /// A partition that has answered while another was silent, and from when that counts.
     refuge: Option<(PartitionId, Instant)>,
+    /// The latest move to a refuge.
+    flight: Option<Flight>,
     reopen_at: Option<Instant>,
     leaving: bool,
     /// An operator has dismissed it, and waits to see in its last stay's row that it leaves.
@@ -142,6 +147,7 @@ impl<T: Task> Ledger<T> {
             destination: partitions.first().copied().unwrap_or(Inode::ROOT.maker()),
             partitions,
             refuge: None,
+            flight: None,
             reopen_at: None,
             leaving: false,
             owes_farewell: false,
@@ -192,12 +198,17 @@ impl<T: Task> Ledger<T> {
         self.write_off_held(now);
         while let Some(session) = self.sessions.iter_mut().find(|session| session.must_fence(now)) {
             let (id, partition, stopped) = (session.id, session.partition, session.running());
+            // If it is on hold, the partition may be at fault.
+            let is_deaf = session.is_deaf(now) && !session.is_on_hold();
             session.fence();
             if stopped > 0 {
                 tracing::warn!(worker = %self.name(), %partition, stopped, "cannot renew leases; stopped their tasks");
             }
             self.end_incarnation(id);
             self.turn_from(partition);
+            if is_deaf {
+                self.rest_for_broken_link(now);
+            }
         }
     }
 
@@ -234,8 +245,12 @@ impl<T: Task> Ledger<T> {
             session.leave();
             session.write_off();
             tracing::info!(worker = %self.name(), %partition, "gets no answer; takes its free slots elsewhere");
+            let was_current = id == self.last_stay;
             self.end_incarnation(id);
             self.turn_from(partition);
+            if was_current {
+                self.note_flight(partition, now);
+            }
         }
     }
 

@@ -77,6 +77,8 @@ pub struct Session<T> {
     fenced: bool,
     /// Whether its free slots have gone to a later incarnation, while its tasks were held.
     written_off: bool,
+    /// Whether it has no last words.
+    forsaken: bool,
 
     /// When the latest exchange was sent.
     sent_at: Instant,
@@ -168,6 +170,7 @@ impl<T: Task> Session<T> {
             held_until: None,
             fenced: false,
             written_off: false,
+            forsaken: false,
             sent_at: now,
             renewed_at: now,
             in_flight: None,
@@ -268,6 +271,12 @@ impl<T: Task> Session<T> {
     /// It keeps only the slots that its tasks occupy. Its incarnation must have ended.
     pub fn write_off(&mut self) {
         self.written_off = true;
+        self.return_unheard();
+    }
+
+    /// It falls silent once it is unrenewed and has no task left, so that its leases expire. Its incarnation must have ended.
+    pub fn forsake(&mut self) {
+        self.forsaken = true;
     }
 
     pub fn is_over(&self, now: Instant) -> bool {
@@ -275,7 +284,8 @@ impl<T: Task> Session<T> {
         // Whether the partition knows that the worker has left: it has sent the worker on, or has answered every
         // exchange.
         let told = self.sent_on || (self.in_flight.is_none() && !self.urgent);
-        (drained && told) || (self.fenced && now >= self.deadline())
+        let is_futile = self.forsaken && self.running.is_empty() && (self.fenced || self.is_on_hold());
+        (drained && told) || is_futile || (self.fenced && now >= self.deadline())
     }
 
     /// When the session is next held, fenced or given up, unless it is renewed.
@@ -303,8 +313,13 @@ impl<T: Task> Session<T> {
     }
 
     pub fn must_fence(&self, now: Instant) -> bool {
-        !self.fenced
-            && (now >= self.deadline() || self.deaf_since.is_some_and(|since| now >= since + DEAFNESS))
+        !self.fenced && (now >= self.deadline() || self.is_deaf(now))
+    }
+
+    /// Whether its assignments have long failed to come, or, if it has been written off, its exchange to get through.
+    pub fn is_deaf(&self, now: Instant) -> bool {
+        let stuck_since = (self.written_off && self.in_flight.is_some()).then_some(self.sent_at);
+        self.deaf_since.or(stuck_since).is_some_and(|since| now >= since + DEAFNESS)
     }
 
     /// Stops every task, and starts none again.
@@ -313,6 +328,7 @@ impl<T: Task> Session<T> {
         (self.fenced, self.held_until) = (true, None);
         let lease_ids: Vec<_> = self.running.keys().copied().collect();
         lease_ids.into_iter().for_each(|lease_id| self.abandon(lease_id));
+        self.return_unheard();
     }
 
     pub fn leave(&mut self) {
@@ -371,6 +387,9 @@ impl<T: Task> Session<T> {
             // Assignments that were sent again may have been cut short.
             self.urgent |= heard < self.heard && self.heard < self.issued;
         }
+        if self.fenced || self.written_off {
+            self.return_unheard();
+        }
         let deaf_since = self.deaf_since.filter(|_| heard == self.heard).unwrap_or(now);
         self.deaf_since = (self.heard < self.issued).then_some(deaf_since);
         for lease_id in cancelled {
@@ -427,6 +446,12 @@ impl<T: Task> Session<T> {
         while let Some(assignment) = self.reserve.take(0) {
             self.give_back(assignment.lease_id);
         }
+    }
+
+    /// It has no use for these assignments, and to ask for them would put large frames ahead of its answers.
+    fn return_unheard(&mut self) {
+        (self.heard..self.issued).for_each(|lease_id| self.give_back(lease_id));
+        (self.heard, self.deaf_since) = (self.heard.max(self.issued), None);
     }
 
     pub fn give_back(&mut self, lease_id: LeaseId) {

@@ -99,14 +99,8 @@ impl<T: Task> Ledger<T> {
         }
     }
 
-    pub fn on_slowness(&mut self, now: Instant) {
-        if self.rest.needed_until.is_some_and(|until| now < until) {
-            return;
-        }
-        let stakes = Vec::from_iter(self.sessions.iter_mut().flat_map(|it| it.review_stakes(now)));
-        if !stakes.is_empty() && !stakes.iter().any(|stake| stake.is_cheap(now)) {
-            return;
-        }
+    /// Returns when the rest ends.
+    pub(super) fn begin_rest(&mut self, now: Instant) -> Instant {
         if !self.rest.lasts(now) {
             self.rest.given_up.clear();
         }
@@ -120,6 +114,18 @@ impl<T: Task> Ledger<T> {
         self.rest.latest = Some((end, length));
         self.crowding.begin_with_one_slot(end);
         self.review_rest(now);
+        end
+    }
+
+    pub fn on_slowness(&mut self, now: Instant) {
+        if self.rest.needed_until.is_some_and(|until| now < until) {
+            return;
+        }
+        let stakes = Vec::from_iter(self.sessions.iter_mut().flat_map(|it| it.review_stakes(now)));
+        if !stakes.is_empty() && !stakes.iter().any(|stake| stake.is_cheap(now)) {
+            return;
+        }
+        let end = self.begin_rest(now);
         let tasks = Vec::from_iter(self.sessions.iter_mut().flat_map(|it| it.abandon_small_stakes(now)));
         let abandoned = tasks.len();
         // It comes back to where those tasks are, and so learns whether another worker has taken them.

@@ -1,6 +1,7 @@
 //! Scenario tests of one worker with sixteen slots, in which the test plays the partitions.
 
 use super::crowding::{REVIEW, TURN_PATIENCE, WIDENING};
+use super::flight::BRIEF_STAY;
 use super::linger::LINGER;
 use super::slowness::{FIRST_REST, YOUNG};
 use super::*;
@@ -544,6 +545,70 @@ fn a_worker_keeps_its_name_if_the_silence_ends_soon_after_another_partition_has_
     scenario.ledger.renewed(session, scenario.now, scenario.now);
     scenario.pass(REFUGE_AFTER);
     assert_eq!((scenario.ledger.name(), scenario.task.held.get()), (name, 0));
+}
+
+/// Each stay is answered for so long, and then falls silent. Returns the sessions, and the opening after the last.
+fn flee(times: usize, answered_for: Duration) -> (Scenario, Vec<SessionId>, Exchange) {
+    let (mut scenario, mut left) = (Scenario::new(), Vec::new());
+    let mut opening = scenario.send().unwrap().exchange;
+    for _ in 0..times {
+        left.push(opening.session);
+        scenario.ledger.answered(opening.session, 1, scenario.now);
+        let until = scenario.now + answered_for;
+        while scenario.now < until {
+            scenario.pass(HEARTBEAT);
+            scenario.ledger.renewed(opening.session, scenario.now, scenario.now);
+        }
+        scenario.pass(SELF_FENCE - REFUGE_AFTER);
+        let refuge = scenario.ledger.possible_refuges(scenario.now)[0];
+        scenario.ledger.found_refuge(refuge, scenario.now);
+        scenario.pass(REFUGE_AFTER);
+        opening = iter::from_fn(|| scenario.send()).last().unwrap().exchange;
+    }
+    (scenario, left, opening)
+}
+
+#[test]
+fn a_worker_stops_asking_and_rests_only_once_two_refuges_in_a_row_have_failed_at_once() {
+    let (scenario, left, opening) = flee(3, Duration::ZERO);
+    assert!(opening.lent == 0 && !left.iter().any(|&session| scenario.ledger.has(session)));
+    for (scenario, left, opening) in [flee(2, Duration::ZERO), flee(3, BRIEF_STAY)] {
+        assert!(opening.lent == SLOTS && scenario.ledger.has(*left.last().unwrap()));
+    }
+}
+
+#[test]
+fn a_session_that_has_lost_its_slots_returns_the_leases_that_it_never_heard_of() {
+    let (mut scenario, old) = Scenario::on_hold();
+    scenario.on_assignments(assignments(old, 4..4));
+    scenario.ledger.found_refuge(SECOND, scenario.now);
+    scenario.pass(REFUGE_AFTER);
+    scenario.on_assignments(assignments(old, 5..5));
+    let exchange = scenario.exchange();
+    assert_eq!((exchange.resend_from, reports(&exchange)), (None, vec![(2, false), (3, false), (4, false)]));
+    scenario.on_assignments(assignments(old, 2..5));
+    assert_eq!((&scenario.started[..], scenario.ledger.waiting(old).count()), (&[0, 1][..], 0));
+}
+
+#[test]
+fn a_session_whose_returns_do_not_get_through_is_fenced_though_its_renewals_are_answered() {
+    for (gets_through, alive) in [(true, 2), (false, 0)] {
+        let (mut scenario, old) = Scenario::on_hold();
+        scenario.on_assignments(assignments(old, 4..4));
+        scenario.ledger.found_refuge(SECOND, scenario.now);
+        scenario.pass(REFUGE_AFTER);
+        assert_eq!(scenario.send().unwrap().exchange.session, old);
+        let until = scenario.now + DEAFNESS;
+        while scenario.now < until {
+            if gets_through {
+                scenario.ledger.answered(old, 2, scenario.now);
+            }
+            scenario.ledger.renewed(old, scenario.now, scenario.now);
+            while scenario.send().is_some() {}
+            scenario.pass(HEARTBEAT);
+        }
+        assert_eq!(scenario.tasks_alive(), alive);
+    }
 }
 
 #[test]

@@ -15,6 +15,7 @@ pub struct Links(BTreeMap<Name, Link>);
 struct Link {
     bytes_a_second: u64,
     stolen_percent: u64,
+    jams: bool,
     /// Outward, and inward.
     ways: [Way; 2],
 }
@@ -29,6 +30,15 @@ impl Links {
     /// A link with a speed of 0 drops all large frames, as a port does whose MTU is too small.
     pub fn set_speed(&mut self, machine: Name, bytes_a_second: u64) {
         self.0.entry(machine).or_default().bytes_a_second = bytes_a_second;
+    }
+
+    /// The link drops all large frames, and as with TCP, nothing that follows one on its connection arrives either.
+    pub fn jam(&mut self, machine: Name) {
+        self.0.insert(machine, Link { jams: true, ..Link::default() });
+    }
+
+    pub(super) fn jams(&self, machine: &Name) -> bool {
+        self.0.get(machine).is_some_and(|link| link.jams)
     }
 
     /// What the machine reports of its cores from now on. Its speed is set apart.
@@ -57,7 +67,7 @@ impl Links {
     }
 
     pub(super) fn counters(&self, machine: &Name, now: Duration) -> Counters {
-        let Some(Link { bytes_a_second, stolen_percent, ways }) = self.0.get(machine) else {
+        let Some(Link { bytes_a_second, stolen_percent, ways, .. }) = self.0.get(machine) else {
             return Counters::default();
         };
         let queued = |way: &Way| (way.busy_until.saturating_sub(now) * *bytes_a_second as u32).as_secs();

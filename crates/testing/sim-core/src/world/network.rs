@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, sink};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -137,6 +137,8 @@ pub struct Network {
     retransmits: bool,
     /// By connection and sender.
     backlogs: BTreeMap<(ConnectionId, Endpoint), Backlog>,
+    /// Likewise, those that a link has [jammed](Links::jam).
+    jammed: BTreeSet<(ConnectionId, Endpoint)>,
     /// Counts the times that cuts were mended.
     pub mends: u64,
     paused_until: BTreeMap<Endpoint, Duration>,
@@ -157,6 +159,7 @@ impl Network {
             cuts: Vec::new(),
             retransmits: setup.climate < Climate::Storm,
             backlogs: BTreeMap::new(),
+            jammed: BTreeSet::new(),
             mends: 0,
             paused_until: BTreeMap::new(),
             connections: BTreeMap::new(),
@@ -242,7 +245,13 @@ impl Network {
             }
             _ => return Some(Duration::ZERO),
         };
-        let wait = self.links.carry([from.machine(), to.machine()], bytes.len(), self.now)?;
+        let machines = [from.machine(), to.machine()];
+        let jams = machines.iter().any(|machine| self.links.jams(machine));
+        let wait = self.links.carry(machines, bytes.len(), self.now);
+        if jams && wait.is_none() {
+            self.jammed.insert((id, from));
+        }
+        let wait = wait.filter(|_| !self.jammed.contains(&(id, from)))?;
         for after in (1..).map(|count| count * PROGRESS).take_while(|&after| after < wait) {
             let progress = Response { stamp: Stamp::default(), tell: Tell::Progress { is_slow: true } };
             let payload = Payload::Response(id, progress);

@@ -253,3 +253,21 @@ fn a_worker_that_cannot_fetch_stops_no_other_reader_and_is_named() {
         assert!(set_aside.len() == 1 && set_aside[0].starts_with(&format!("host{blind}/")), "{set_aside:?}");
     });
 }
+
+/// Its calls arrive, and so renew the leases of assignments that never come.
+#[test]
+fn a_worker_that_hears_nothing_of_its_tasks_leaves_them_to_others() {
+    tell_with(machines(4), async |sim, client| {
+        let workers = start(sim).await;
+        let write = json!({"id": "w", "sim": {"writes": [{"path": "/reference", "bytes": 10}]}});
+        run(sim, &client, "write", [write].into_iter()).await;
+        sim.world().network.links.jam(workers.place(0).unwrap().machine());
+        let task = |id: u32| {
+            let reads = vec!["/reference"; 40];
+            json!({"id": id.to_string(), "sim": {"sleep_ms": 1000, "reads": reads}})
+        };
+        let (job, took) = run(sim, &client, "job", (0..2240).map(task)).await;
+        // Seven machines need 20 s.
+        assert!(job.progress.reruns == 0 && took < Duration::from_secs(30), "{job:?} {took:?}");
+    });
+}
