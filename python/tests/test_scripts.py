@@ -673,6 +673,20 @@ def test_a_tasks_own_change_to_a_table_outlasts_the_calls_entry(python, tmp_path
     )
 
 
+def test_a_result_does_not_bring_the_entries_of_its_call(python, tmp_path):
+    (tmp_path / "choices.py").write_text(CHOICES)
+    python(
+        "from choices import CHOSEN, STEPS, Usual, look\n"
+        "class Mine: k = 7\n"
+        "def work(model): return model.k, look(), look(CHOSEN, STEPS)\n"
+        "with tablestack.Client() as client, client.executor() as executor:\n"
+        "    CHOSEN['model'], _ = Mine, STEPS.append(Mine)\n"
+        "    model = executor.submit(lambda: look and CHOSEN['model']())\n"
+        "    CHOSEN['model'], _ = Usual, STEPS.pop()\n"
+        "    assert executor.submit(work, model).result() == work(Mine())\n"
+    )
+
+
 def test_an_imported_defaultdict_has_the_programs_factory(python, tmp_path):
     (tmp_path / "choices.py").write_text(CHOICES)
     python(

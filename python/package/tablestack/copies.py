@@ -224,7 +224,7 @@ class Load:
             elif name not in members:
                 assign(kind, name, item)
         if not extra.get("is_early"):
-            registries.file(kind, extra.get("registries", ()), self._filled[kind])
+            registries.file(kind, extra.get("registries", ()), self._filled[kind], self._is_value)
         return kind
 
 

@@ -13,29 +13,17 @@ from typing import Any
 from .registered import MAPS
 
 _ABSENT = object()
-# It is `None` in a process that runs no tasks.
-_undoings: list[Callable[[], object]] | None = None
+_undoings: list[Callable[[], object]] = []
 # The groups that were made, each with its table. `imported` may know one, so the next call gets the same.
 _groups: dict[tuple[int, object, type], tuple[object, Any]] = {}
 
 
-def are_possible() -> bool:
-    return _undoings is not None
-
-
 def end() -> None:
     """Comes before each call is loaded."""
-    global _undoings
-    undoings, _undoings = _undoings or [], []
-    for undo in reversed(undoings):
+    while _undoings:
         # Nothing that a table does here may fail the next task.
         with contextlib.suppress(Exception):
-            undo()
-
-
-def _at_the_end(undo: Callable[[], object]) -> None:
-    if _undoings is not None:
-        _undoings.append(undo)
+            _undoings.pop()()
 
 
 def refill(table: Any, items: Any) -> None:
@@ -48,7 +36,7 @@ def group_in(table: Any, key: object, empty: Any) -> Any:
     if key not in table:
         _, group = _groups.setdefault((id(table), key, type(empty)), (table, empty))
         table[key] = group = empty if group else group
-        _at_the_end(lambda: table.get(key) is group and not group and table.pop(key))
+        _undoings.append(lambda: table.get(key) is group and not group and table.pop(key))
     return table[key]
 
 
@@ -66,7 +54,7 @@ def note_entry(table: Any, key: object, value: object) -> None:
         elif table.get(key) is value:
             table[key] = before
 
-    _at_the_end(undo)
+    _undoings.append(undo)
 
 
 def note_order(table: Any) -> None:
@@ -78,4 +66,4 @@ def note_order(table: Any) -> None:
         items = sorted(table, key=lambda it: places.get(id(it), len(before)))
         refill(table, items if isinstance(table, list) else {key: table[key] for key in items})
 
-    _at_the_end(undo)
+    _undoings.append(undo)

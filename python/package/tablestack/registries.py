@@ -223,10 +223,18 @@ def require_unused(used: Container[int]) -> None:
             )
 
 
-def file(kind: type, filed: list[tuple[Way, tuple[int, ...], list[Entry]]], hooked: list[Way]) -> None:
-    """Comes when the copy is whole. `hooked` has the tables that its hooks name."""
+def file(
+    kind: type, filed: list[tuple[Way, tuple[int, ...], list[Entry]]], hooked: list[Way], is_value: bool
+) -> None:
+    """Comes when the copy is whole. `hooked` has the tables that its hooks name.
+
+    A value's entries in other tables are those of an earlier call, and the program may have changed these since.
+    """
     _holders[kind] = [way for way, _, _ in filed]
     for way, digests, entries in filed:
+        # A dispatcher's entry has no digests.
+        if is_value and digests and way not in hooked:
+            continue
         if way[0] in sys.modules:
             _file_at(kind, way, digests, entries, way not in hooked)
         elif needed.codes is not None:
@@ -246,7 +254,7 @@ def _file_at(kind: type, way: Way, digests: tuple[int, ...], entries: list[Entry
     elif registered.is_dispatcher(holder):
         for _, function in entries:
             holder.register(kind, function)
-    elif isinstance(holder, TABLES) and entries and (not is_lent or loans.are_possible()):
+    elif isinstance(holder, TABLES) and entries:
         _file(holder, digests, entries, is_lent)
 
 
