@@ -13,6 +13,8 @@ Taking an eighth off the lifetime alone would not do: an idle client's clock has
 
 With that, a call that crawled for 3 s and was then parked behind a dead partition got a new timeout at each expiry, and never gave up. Once a try has come in time and expired while parked, no link excuses the call: `a_call_that_comes_in_time_and_expires_while_it_is_parked_gets_no_new_timeout`.
 
+And at a round trip of 300 ms, five of thirty sends to a full mailbox were called unavailable, since their last short ids expired on the way. The call now remembers what was full: `a_call_whose_last_ids_expire_on_their_way_still_says_what_was_full`.
+
 **Test.** `a_call_has_expired_when_its_caller_gives_up_though_the_clusters_clock_is_braked`, in `driver`.
 
 **Cost.** A call with a timeout of 30 s expires after 25, and is then made anew for the rest. An upload that is parked for so long is written again. After minutes of idleness a client's first call lasts only 0.1 s, so it may take two tries.

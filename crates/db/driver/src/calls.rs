@@ -552,6 +552,29 @@ mod tests {
         }
     }
 
+    /// Leads to one store, which is full until a moment from which every call has expired.
+    struct FullThenLate(Instant);
+
+    impl Network for FullThenLate {
+        fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
+            let (status, until) = (status_of(address), self.0);
+            connection(move |ask| match ask {
+                Ask::Call { .. } if Instant::now() < until => Err(Refusal::Full("the mailbox".into())),
+                Ask::Call { .. } => Err(Refusal::Expired),
+                _ => Ok(status.clone()),
+            })
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_whose_last_ids_expire_on_their_way_still_says_what_was_full() {
+        let network = Arc::new(FullThenLate(Instant::now() + Duration::from_secs(8)));
+        let options = Options { timeout: Duration::from_secs(10), seed: 0 };
+        let driver = Driver::connect(network, &["store".into()], options).await.unwrap();
+        let outcome = driver.call(PartitionId(1), NoteEvents(Vec::new())).await;
+        assert!(matches!(outcome, Err(Error::Refused(Refusal::Full(_)))), "{outcome:?}");
+    }
+
     /// Leads to one store, which parks every call, and lets it expire after ten seconds.
     struct ExpiresParked;
 

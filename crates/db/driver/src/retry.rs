@@ -66,6 +66,8 @@ pub(crate) struct Errand<'a> {
     has_crawled: bool,
     /// Whether a try has come with time to spare, and expired while it was parked. No link excuses it from then on.
     pub is_held_up: bool,
+    /// What was full when the call last expired. Its next id may expire before it is refused again.
+    lack_of_room: Option<Refusal>,
     backoff: Backoff,
     /// Whether some try may have been logged without our hearing its answer.
     in_doubt: bool,
@@ -97,6 +99,7 @@ impl<'a> Errand<'a> {
             started: Instant::now(),
             has_crawled: false,
             is_held_up: false,
+            lack_of_room: None,
             backoff: Backoff::default(),
             in_doubt: false,
             stamp: Stamp::default(),
@@ -126,7 +129,7 @@ impl<'a> Errand<'a> {
         let partition = self.partition;
         limits::CALL.check(size(&ask))?;
         self.stamp = self.fresh_stamp();
-        let (mut has_broken, mut pushed_back) = (false, None);
+        let (mut has_broken, mut pushed_back) = (false, self.lack_of_room.take());
         loop {
             let (node, mut route) = self.find_leader().await?;
             let mut link = self.driver.link(&route);
@@ -179,6 +182,7 @@ impl<'a> Errand<'a> {
                         // A leap of the cluster's clock can end a call long before its caller's time is up.
                         Refusal::Expired if let Some(reason) = pushed_back.take() => {
                             (self.in_doubt, self.has_crawled) = (false, false);
+                            self.lack_of_room = matches!(reason, Refusal::Full(_)).then(|| reason.clone());
                             match reason {
                                 Refusal::Full(_) if self.time_left() < LAST_MOMENT => {
                                     return Err(reason.into());
