@@ -36,9 +36,34 @@ pub fn socket_of(keeper: u32) -> io::Result<String> {
 /// Finds the socket of a keeper that `/proc` hides, among the sockets that the process `beside` can reach.
 /// The keeper has one of `numbers` in its own PID namespace.
 pub fn socket_of_hidden(numbers: [u32; 2], beside: u32) -> io::Result<Option<String>> {
-    let sockets = fs::read(format!("/proc/{beside}/net/unix"))?;
-    let sockets = String::from_utf8_lossy(&sockets);
+    find_socket(numbers, || fs::read(format!("/proc/{beside}/net/unix")))
+}
+
+/// Linux's list can skip a socket while others come and go, so one miss proves nothing.
+fn find_socket(
+    numbers: [u32; 2],
+    mut list: impl FnMut() -> io::Result<Vec<u8>>,
+) -> io::Result<Option<String>> {
     let prefixes = numbers.map(|number| format!("{SOCKET_PREFIX}{number}-"));
-    let mut names = sockets.lines().filter_map(|line| Some(line.split_once(" @")?.1));
-    Ok(names.find(|name| prefixes.iter().any(|prefix| name.starts_with(prefix))).map(String::from))
+    for _ in 0..3 {
+        let sockets = list()?;
+        let sockets = String::from_utf8_lossy(&sockets);
+        let mut names = sockets.lines().filter_map(|line| Some(line.split_once(" @")?.1));
+        if let Some(name) = names.find(|name| prefixes.iter().any(|prefix| name.starts_with(prefix))) {
+            return Ok(Some(name.into()));
+        }
+    }
+    Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_socket_is_found_though_a_listing_skips_it() {
+        let name = format!("{SOCKET_PREFIX}7-123");
+        let mut listings = [String::new(), format!("0: 2 0 1 @{name}\n")].into_iter();
+        assert_eq!(find_socket([7, 8], || Ok(listings.next().unwrap().into())).unwrap(), Some(name));
+    }
 }
