@@ -11,7 +11,7 @@ A file that was issued in the safe folder did not name a revoked store. And `rev
 
 **Fix.** One function says where the list belongs: in the folder that has issued the first credentials and still has one of them, or in a named one that has the list already. `revoke` writes it nowhere else, and `restore` refuses without it. Away from the list, `issue` asks the cluster. Names need no authority, and one that both folders have used is refused by `revoke`.
 
-**A wrong first fix.** It went by `store.toml`. A second tester showed that this disowned a folder whose `store.toml` had gone to the stores, and believed a store's folder. It also let an old copy of the list hide the real one from `issue`. A restore still believes a copy that is named to it.
+**A wrong first fix.** It went by `store.toml`. A second tester showed that this disowned a folder whose `store.toml` had gone to the stores, and believed a store's folder. It also let an old copy of the list hide the real one from `issue`. The second form disowned a folder from which `authority.issued` had gone too, so one with all four first credentials counts as well. A restore still [believes a copy](open/restore-believes-an-old-list.md) that is named to it.
 
 **Test.** `revocations::the_authoritys_safe_place_does_not_pass_for_the_clusters_folder`. It replaces a test that demanded the second list.
 

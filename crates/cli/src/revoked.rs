@@ -28,13 +28,15 @@ pub const NAME_THE_FOLDER: &str = "with --dir and the folder that `up` or `init`
 
 /// Whether the cluster's list belongs in this folder, which was named or else has the access file.
 ///
-/// Revoking and restoring must agree on one folder. It is the one that has issued the first credentials, and still has
-/// any of them. The authority cannot mark it, since that may be put in a safe place.
+/// Revoking and restoring must agree on one folder. It is the one that has all the first credentials, or has issued
+/// them and still has any. The authority cannot mark it, since that may be put in a safe place.
 pub fn belongs_in(folder: &Path, is_named: bool) -> bool {
     let has = |file: &&str| folder.join(file).exists();
     let has_first_admin =
         issuer::issued_in(folder).is_ok_and(|it| it.contains_key(ACCESS_FILE.trim_end_matches(".toml")));
-    has_first_admin && [ACCESS_FILE, STORE_FILE, WORKER_FILE, OBSERVER_FILE].iter().any(has)
+    let first_files = [ACCESS_FILE, STORE_FILE, WORKER_FILE, OBSERVER_FILE];
+    first_files.iter().all(has)
+        || has_first_admin && first_files.iter().any(has)
         || is_named && has(&REVOKED_FILE)
 }
 

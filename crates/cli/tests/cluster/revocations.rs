@@ -192,4 +192,6 @@ fn the_authoritys_safe_place_does_not_pass_for_the_clusters_folder() {
     let revoked = cluster.run(&["credentials", "revoke", "worker"]);
     fs::rename(cluster.path("moved"), cluster.path("store.toml")).unwrap();
     revoked.ok();
+    fs::remove_file(cluster.path("authority.issued")).unwrap();
+    cluster.run(&["credentials", "revoke", alice]).ok();
 }
