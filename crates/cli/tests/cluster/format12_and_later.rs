@@ -133,3 +133,4 @@ macro_rules! tests_of {
 tests_of!(format12);
 tests_of!(format13);
 tests_of!(format14);
+tests_of!(format15);

@@ -4,8 +4,9 @@ They stand for users' data, so they are never recorded again. These scripts show
 
     python record.py BINARY ../formatNUMBER NAME
 
-That needs the binary and the Python package of the format's release: commit e2210dd9 for format 14, commit ddf19c2d for
-format 13, 0.2.0 for format 12, commit 4637c3a for format 11, and the parent of d8cbcff7 for `format8`.
+That needs the binary and the Python package of the format's release: 0.3.0 for format 15, commit e2210dd9 for format 14,
+commit ddf19c2d for format 13, 0.2.0 for format 12, commit 4637c3a for format 11, and the
+parent of d8cbcff7 for `format8`.
 
 NAME.tar.xz is a folder of `tablestack up`. Its credentials are public, and only for tests.
 NAME.json says what the folder holds, and how its jobs ended when that release itself went on.

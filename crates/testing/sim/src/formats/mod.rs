@@ -18,11 +18,12 @@ use tablestack_replica::{Entry, LogState, Mark};
 use tablestack_tables::{Cell, LoadError, Portion, Rows, Sample, Scan, Table};
 
 /// The formats that users may have, each with the checksum of its fixture.
-const RELEASED: [(Format, u32); 4] = [
+const RELEASED: [(Format, u32); 5] = [
     (Format(11), 0x67e7_6e7e),
     (Format(12), 0x0f89_4d76),
     (Format(13), 0x570d_8c65),
     (Format(14), 0x5e02_b1ca),
+    (Format(15), 0x7815_65ab),
 ];
 const BYTES_CHANGED: &str =
     "the stored bytes have changed: raise FORMAT_VERSION, and declare what is new with `Since`";
