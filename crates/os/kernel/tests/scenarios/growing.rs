@@ -303,4 +303,9 @@ fn the_arguments_of_spawned_tasks_count_towards_a_runaway() {
     assert_eq!(end(1, 100_000), JobState::Done);
     assert_eq!(end(30_000, 1 << 30), JobState::Done);
     assert_eq!(end(30_000, 100_000), JobState::Failed);
+    // Large arguments are too few to judge by, so beyond some size they count for no more.
+    let ends = |argument_bytes| Vec::from_iter((17..27).map(|bits| end(argument_bytes, 1 << bits)));
+    let large = ends(150_000);
+    assert!(large.contains(&JobState::Failed) && large.contains(&JobState::Done), "{large:?}");
+    assert_eq!(ends(900_000), large);
 }
