@@ -285,6 +285,7 @@ These tell what a trial found, and link to the decisions that followed.
 | [The independent check for 0.3](runs/check-for-0.3.md) | Histories aimed at stripes, zones, teams and exports, and the checks that had gone out of date |
 | [The last bad and sick nights of format 15](runs/last-bad-and-sick-nights.md) | Both again with the last fixes, and sixteen stores |
 | [The bad night and the sick night of format 15](runs/bad-and-sick-nights.md) | Both on a thousand nodes, before and after the fixes, and the cut of one zone of three |
+| [The recorded checks before release 0.3](runs/checks-of-the-release.md) | Before and after the last fixes, and the scripts of earlier bugs |
 | [The recorded check at `ae769f58`](runs/check-at-ae769f58.md) | 969,632 calls and 151 faults after the work on the bytes, with no loss or wrong answer |
 | [What the limits and checks cost](cost-of-hardening.md) | On a night of 10M tasks, a fifth of the rate, a quarter more memory, and far longer waits |
 | [Shapes from another hand](other-shapes.md) | Hostile jobs that ran at half the night's rate, or not at all |

@@ -10,6 +10,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | --- | --- |
 | `far-clock-overlaps-tasks` | If a worker's time is over 10 s ahead of the cluster's, [its tasks' times are estimated](bugs/wrong-clock-mistimes-tasks.md#waiting-in-place-of-guessing), and may overlap. The work does not. |
 | `outage-does-not-age-a-parked-call` | While the cluster's clock is ahead of the wall clocks, an outage of all stores does not count toward [a parked call's deadline](bugs/late-put-after-a-clock-step.md). From reading. |
+| `shortest-lifetime-outlasts-a-hasty-caller` | A client with a timeout of a second or two, which has idled while the cluster's clock was braked, can give its first call [a deadline that is too late](bugs/late-put-after-a-clock-step.md). From reading. |
 | `unguarded-scratch-loses-writes` | Under `--run-as`, `--trust-programs` or Landlock, [a write that the scratch disk loses](lost-scratch-writes.md) is noticed only in the cache and as a hole in an output. A function's own files are never checked. From reading. |
 | `reinstalled-store-serves-alone` | A grown cluster's first store that is bootstrapped again on a wiped machine [serves an empty cluster](bugs/reinstalled-first-store-begins-an-empty-cluster.md) until another store reaches it. |
 

@@ -16,4 +16,4 @@
 
 **Test.** The story `a_look_after_a_send_has_given_up_on_stalled_disks_is_final`.
 
-**Cost.** While a partition's commits take over a second, its reads wait too. A change with a timeout of under 2 s gives up as much as a second late.
+**Cost.** While a partition's commits take over a second, its reads wait too. With all disks stalled, `status` takes its whole timeout, and `job list` and peeks fail, where they used to answer at once. A change with a timeout of under 2 s gives up as much as a second late.
