@@ -46,7 +46,9 @@ Ten leads [have had a try](leads-settled.md#who-may-get-in). Seven of them showe
 | `starved-store-reruns-tasks` | With one store almost without CPU, programs ran again in one run of seven. That was never traced. |
 | `slow-leader-hands-over-late` | On an overloaded machine, a store that limped or had a slow link [kept a leadership for 11 s or more](runs/check-for-0.3.md#the-repeat-after-the-last-fix). Writes waited for up to 11.7 s, and tasks ran again. |
 | `drain-reruns-tasks` | Draining stores over a weak link made 23,306 tasks of live workers run again. |
-| `reassignment-took-28-seconds` | On overloaded machines a dead worker's task waited for 10 to 28 s, and for 13 s in [a bad night](runs/release-0.3-on-machines.md#the-bad-night). It took [37 s](runs/bad-and-sick-nights.md#the-bad-night) in a night in which a partition stalled for 40 s. |
+| `reassignment-took-28-seconds` | On overloaded machines a dead worker's task waited for 10 to 28 s, and for 13 s in [a bad night](runs/release-0.3-on-machines.md#the-bad-night). It took [37 s](runs/bad-and-sick-nights.md#the-bad-night) in a night in which a partition stalled for 40 s, and [11 s](runs/last-bad-and-sick-nights.md#the-bad-night) beside a stall of 3.9 s. |
+| `task-returns-to-a-worker-that-cannot-read` | A task whose input was out of a sick worker's reach went to that worker again and again, and [its job had not ended](runs/last-bad-and-sick-nights.md#the-sick-night) after 289 s. It was seen once, and has no script. |
+| `stuck-exchange-keeps-its-leases` | If a session's reports never get through and its renewals always do, it [keeps its leases](bugs/deaf-worker-keeps-taking-tasks.md). That was seen only in sessions that had lost their slots, where it is fixed. |
 | `queries-fail-under-load` | With no fault, on an overloaded machine or a thin link, some queries go unanswered. |
 | `down-partition-holds-others-names` | While a partition is down, nobody can use the names that it had borrowed. |
 | `reader-starved-by-writers` | A slow task runs again for as long as others keep replacing its input, or tasks keep adding to its input folder. |

@@ -18,6 +18,8 @@ Where the answers do pass, [the session is fenced after 20 s](worker-keeps-lease
 **Tests.** `a_worker_that_hears_nothing_of_its_tasks_leaves_them_to_others` in `crates/testing/sim/src/stories/sickness.rs`. The simulator's links can now jam a connection behind a dropped frame. Its job of 20 s took 50.5 s with 16 reruns, and takes 28.4 s with none.
 There the answers pass, so it does not reach the second rule. That has `a_worker_stops_asking_and_rests_only_once_two_refuges_in_a_row_have_failed_at_once` in `crates/worker/src/ledger/tests.rs`, beside `a_session_that_has_lost_its_slots_returns_the_leases_that_it_never_heard_of` and `a_session_whose_returns_do_not_get_through_is_fenced_though_its_renewals_are_answered`.
 
+On machines, [a night with ten such ports](../runs/last-bad-and-sick-nights.md#the-sick-night) had not ended after 289 s, and now ends after 133.6 s, which is still 44% late. Only the simulator's test has run without the fix.
+
 **A wrong guess.** We first wrote only the second rule, from the night's logs. The simulator's job took as long with it as without.
 
 **Costs and limits.** If two refuges of a sound worker fail so soon, it rests, and results that it could not deliver are made again. A worker whose answers pass still keeps its tasks for 20 s, once after each rest.
