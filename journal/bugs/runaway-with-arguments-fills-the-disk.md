@@ -13,3 +13,4 @@
 **Cost.** A sound job is failed too if the arguments of its unfinished, spawned tasks take over half of the disk that it had. A runaway with large arguments can still fill separate holders.
 
 **A bug of the fix.** A model that tested it had a sound grid search failed, whose twelve shared arguments had 40 MB each. One partition's bytes are multiplied by the job's partitions, which is right only for many small things. An argument now counts for at most 128 KiB, so a runaway with much larger ones can still fill the disk.
+**That limit has no test.** The scenario's world has only arguments that fit into an entry's blob, and our try with larger ones failed its job on any disk. The tester's grid search failed before the change, and passed after it.
