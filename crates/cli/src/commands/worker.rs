@@ -232,6 +232,8 @@ fn start_thread(
         let running: Vec<_> = workers.into_iter().map(start).collect();
         runtime.block_on(join_all(running));
         let _ = end.send(());
+        // Interpreters and their keepers are served by the thread that started them, and used by all.
+        runtime.block_on(pending::<()>());
     })?;
     Ok(ended)
 }
@@ -239,6 +241,18 @@ fn start_thread(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn what_a_worker_has_started_is_served_after_its_thread_has_left() {
+        let (ask, asked) = oneshot::channel::<oneshot::Sender<()>>();
+        let serve = async { asked.await.unwrap().send(()) };
+        let life: Life = Box::new(|_| async { drop(tokio::spawn(serve)) }.boxed());
+        let (_stop, stopped) = oneshot::channel();
+        start_thread(vec![life], stopped.shared(), Arc::default()).unwrap().await.unwrap();
+        let (answer, answered) = oneshot::channel();
+        ask.send(answer).unwrap();
+        answered.await.unwrap();
+    }
 
     #[tokio::test]
     async fn if_a_worker_panics_the_others_leave_and_the_process_fails() {
