@@ -26,8 +26,8 @@ What is left after release 0.3.0, of format 15.
 | the whole night | run | **17.9 million tasks and 13.6 TB**, at 22,300 a second on 240 machines. Verified, but with 559 reruns |
 | sixteen stores | `ddf19c2d`'s rate | 1.09 of `e2210dd9`'s. Against `ddf19c2d`, an earlier build made **0.76** in one pair, and the cause is not found |
 | elections and reruns with no fault | none | **Leaderships still move** on busy stores, [about 0.4 times as often](bugs/leaders-change-with-no-fault.md) |
-| the night on one machine; its shapes | no less | 1.05; `all-to-all` **0.91**, and the others 1.0 to 3.4 |
-| real programs and functions | within a tenth | 0.95 to 1.18. The graph was slower in five of six pairs |
+| the night on one machine; its shapes | no less | 1.3 on a noisy host, and 2.4 times `a01566d`; `skewed-shuffle` **0.82**, `all-to-all` **0.92**, `sky-survey` **0.93**, and the others 1.0 and 3.9. None of the losses is traced |
+| real programs and functions | within a tenth | **0.83** to 1.0 by the medians, on that host. Without its worst round, empty functions lose 6 to 7% and the graph 4%, and programs nothing against `xargs` |
 | the bad night: its end; longest stall; reruns | 25%; 2 s; none | 19%; **2.5 s**; none. Before the last fixes 20% and 11%; **2.01 and 3.9 s**; none |
 | the sick night: its end; failed tasks; sick machines named | 25%; none; all | 6.9%; none; all. Before the last fixes 2.6% and **41%** |
 | thirty small nights under a tight memory limit | four conditions | all four hold |

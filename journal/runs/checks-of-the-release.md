@@ -43,11 +43,11 @@ One copy of a growing log by `sendfile` got `ESTALE` beside faults. The manual a
 
 ## The scripts of earlier bugs
 
-They ran on `e56ae334`, at loads of up to 1,400. Those that lacked a library or an old build then, or missed a time or their set-up, ran once more on `6f69d696` and quieter cores. Both results count below.
+They ran on `e56ae334`, at loads of up to 1,400. Those that lacked a library or an old build then, or missed a time or their set-up, ran once more, on that build or on `6f69d696`, and the heavy ones on quieter cores. Five heavy ones ran only then.
 
 | scripts | right at once | right then | the others |
 | --- | --- | --- | --- |
-| 168, of `e2210dd9` | FIRST | THEN | OTHERS |
+| 168, of `e2210dd9` | 137 | 27 | Two are known issues. [`resize-crowds-one-zone` miscounts](../open-work.md#the-scripts), and the set-up of `deleted-empty-object-becomes-a-folder` waits for requests that are no longer sent |
 | 225, earlier | 203 | 8 | Six are known issues. `close-moves-the-time-of-modification` and `tasks-that-fit-in-turn-fill-the-scratch` show what `e2210dd9`'s manual says. Three lacked a workflow engine. Three set-ups meet a refusal or an error that the changelog has |
 
 Of those that were right only then, four had shown their bug under the load: `folder-for-each-sample-stops-the-cluster`, `busy-collector-collapses-a-large-job`, `million-reads-never-start` and `unreachable-holders-count-as-copies`. The last had met a silent store. We ran no control at that load.

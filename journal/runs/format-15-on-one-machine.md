@@ -43,7 +43,7 @@ Functions ran through `bench/peer/calls.py`. Our calls one at a time had a clust
 | results of 100 MB | 5.6, 4.2, 6.0 | | 5.7, 5.5, 6.4 | 43, 46, 55 |
 | one result of 100 MB for many | 406, 334, 412 | | 258, 357, 356 | 877, 1,041, 1,269 |
 
-**`skewed-shuffle` is slower in all three pairs, by 8 to 20%**, and most in the round in which the host was quiet. `4f19178e` was not slower. **`all-to-all` is slower in all three too**, by 4 to 8%, and `sky-survey` in two. None has been traced.
+**`skewed-shuffle` is slower in all three pairs, by 8 to 20%**, and most in the round in which the host was quiet. `4f19178e` was not slower. **`all-to-all` is slower in all three too**, by 4 to 8%, and `sky-survey` in two. None has been traced. We suspected the new table of lent directories, and were wrong: with that group of fixes, `0d3bcdcd` made 124,000 (119,000 to 149,000) a second of `skewed-shuffle`, and `28d74ace` without them 107,000 (83,000 to 112,000), in five alternating runs of release builds. So the loss may be older than the last fixes.
 
 **Empty functions, the graph and the chain are slower in all three pairs.** Without the first round, they lose 6 to 7%, 4% and 1 to 4%. The programs' medians are lower too, but their ratios to `xargs` are no worse, so that is probably the host.
 
